@@ -21,6 +21,12 @@
       <artifactId>kafka-clients</artifactId>
       <version>${kafka.version}</version>
     </dependency>
+    <!-- The JDK's client fails on some successful answers, such as a 204 with a length. -->
+    <dependency>
+      <groupId>org.apache.httpcomponents.client5</groupId>
+      <artifactId>httpclient5</artifactId>
+      <version>5.6.5</version>
+    </dependency>
     <!-- Kafka's client needs it for SASL/OAUTHBEARER, but does not bring it. -->
     <dependency>
       <groupId>org.bitbucket.b_c</groupId>

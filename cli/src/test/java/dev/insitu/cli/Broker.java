@@ -9,9 +9,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
 import org.apache.kafka.clients.admin.NewPartitions;
 import org.apache.kafka.clients.admin.NewTopic;
 import org.apache.kafka.clients.admin.RecordsToDelete;
@@ -53,6 +55,12 @@ final class Broker implements AutoCloseable {
 
   Broker(Path folder) throws IOException, InterruptedException {
     this(folder, Uuid.randomUuid(), PortBlocks.next().port(), SETTINGS);
+  }
+
+  /** One that creates any topic that a client asks about, as brokers do by default. */
+  static Broker creatingTopics(Path folder) throws IOException, InterruptedException {
+    String creating = SETTINGS.replace("auto.create.topics.enable=false", "");
+    return new Broker(folder, Uuid.randomUuid(), PortBlocks.next().port(), creating);
   }
 
   /** Starts a broker with the id 2 in this one's cluster. */
@@ -130,6 +138,30 @@ final class Broker implements AutoCloseable {
   void addPartition(String topic) throws Exception {
     try (Admin admin = admin()) {
       admin.createPartitions(Map.of(topic, NewPartitions.increaseTo(PARTITIONS + 1))).all().get();
+    }
+  }
+
+  /** Deletes every record, as the topic's retention does in the end. */
+  void expire(String topic) throws Exception {
+    for (int partition = 0; partition < PARTITIONS; partition++) {
+      deleteBefore(new TopicPartition(topic, partition), -1);
+    }
+  }
+
+  void forgetGroup(String group) throws Exception {
+    try (Admin admin = admin()) {
+      admin
+          .listConsumerGroupOffsets(
+              group, new ListConsumerGroupOffsetsOptions().requireStable(true))
+          .all()
+          .get();
+      admin.deleteConsumerGroups(List.of(group)).all().get();
+    }
+  }
+
+  Set<String> topics() throws Exception {
+    try (Admin admin = admin()) {
+      return admin.listTopics().names().get();
     }
   }
 

@@ -12,6 +12,7 @@ import dev.insitu.api.routes.SiteApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.KafkaSource;
+import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.KafkaSettings;
@@ -53,7 +54,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** A real broker, and a fake node that runs one turn of a source or of a copy at a time. */
 @Timeout(60)
 @Tag("slow")
-abstract class KafkaFixture implements SiteApi, Connector.Assignment {
+abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Progress {
   enum Failover {
     NONE,
     BEFORE_THE_SAVE,
@@ -75,6 +76,7 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment {
   volatile long reachedMs;
   volatile String obstacle = "";
   int refused;
+  long notedInLog;
   boolean catalogIsLatest = true;
   final List<String> losses = new ArrayList<>();
   final List<Seen> witnessed = new ArrayList<>();
@@ -136,7 +138,8 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment {
             kafka,
             new KafkaSettings.Sink(topic, AlertChoice.ALL),
             coordinator,
-            () -> completedFuture(true))
+            () -> completedFuture(true),
+            this)
         .work(this);
   }
 
@@ -339,5 +342,16 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment {
   @Override
   public FeatureLevel level() {
     return level;
+  }
+
+  @Override
+  public CompletableFuture<Long> posted() {
+    return completedFuture(notedInLog);
+  }
+
+  @Override
+  public CompletableFuture<?> notePosted(long count) {
+    notedInLog = count;
+    return completedFuture(count);
   }
 }

@@ -1,6 +1,7 @@
 package dev.insitu.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Script;
@@ -21,7 +22,7 @@ class KafkaSourceTest extends KafkaFixture {
 
   @BeforeAll
   static void startOtherCluster(@TempDir Path folder) throws Exception {
-    otherCluster = new Broker(folder);
+    otherCluster = Broker.creatingTopics(folder);
   }
 
   @AfterAll
@@ -46,6 +47,19 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     assertThat(saved).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void noTopicIsCreatedEvenIfTheBrokerWould() throws Exception {
+    switchCluster();
+    try {
+      assertThatThrownBy(() -> work("misspelt", 0)).hasMessageContaining("no topic misspelt");
+      broker.create("bad");
+      assertThatThrownBy(() -> read("bad", 1, n -> "no JSON")).hasMessageContaining("bad-dead");
+      assertThat(broker.topics()).doesNotContain("misspelt", "bad-dead");
+    } finally {
+      switchCluster();
+    }
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.insitu.connectors;
 
 import dev.insitu.api.health.LagText;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.proto.ConnectorNames;
 import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -22,6 +23,9 @@ public final class ConnectorRunner implements AutoCloseable {
 
   /** For how long a loss shows in a node's status. */
   private static final long LOSS_SHOWN_MS = 10 * 60_000;
+
+  /** A node's status has room for so many names. */
+  private static final int MOST_COMPARED = 100;
 
   private final BooleanSupplier onDuty;
   private final LongSupplier clusterMs;
@@ -78,6 +82,18 @@ public final class ConnectorRunner implements AutoCloseable {
         .reduce((first, second) -> first + "; " + second);
   }
 
+  /** For a comparison with the other nodes of the group. */
+  public ConnectorNames names() {
+    return ConnectorNames.newBuilder()
+        .addAllHashes(
+            workers.stream()
+                .map(it -> it.connector.name().hashCode())
+                .sorted()
+                .limit(MOST_COMPARED)
+                .toList())
+        .build();
+  }
+
   @Override
   public void close() {
     closed = true;
@@ -132,7 +148,7 @@ public final class ConnectorRunner implements AutoCloseable {
     private void work() throws InterruptedException {
       try {
         connector.work(this);
-      } catch (IOException | ExecutionException | RuntimeException failure) {
+      } catch (IOException | ExecutionException | RuntimeException | LinkageError failure) {
         failures.labelValues(connector.name()).inc();
         pauseMs = Math.min(2 * pauseMs, Connector.TIMEOUT_MS);
         String reason = reason(failure);

@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.common.KafkaException;
@@ -36,6 +37,7 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
           "enable.idempotence", true,
           "isolation.level", "read_committed",
           "enable.auto.commit", false,
+          "allow.auto.create.topics", false,
           "group.protocol", "classic",
           "auto.offset.reset", "none");
 
@@ -49,6 +51,9 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
     properties.putAll(settings.client());
     properties.putAll(PROMISES);
     properties.putAll(own);
+    NativeCodecs.load(settings.client().getOrDefault("compression.type", "none"));
+    allowForOAuth(settings, ".url", "org.apache.kafka.sasl.oauthbearer.allowed.urls");
+    allowForOAuth(settings, ".file", "org.apache.kafka.sasl.oauthbearer.allowed.files");
     ProtocolGuard guard = new ProtocolGuard();
     var consumer = guard.newConsumer(properties);
     try {
@@ -56,6 +61,22 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
     } catch (KafkaException misconfigured) {
       consumer.close();
       throw misconfigured;
+    }
+  }
+
+  /**
+   * Kafka's client uses only the addresses and files that a system property lists, for the sake of
+   * servers that take its settings from strangers. Ours come from the node's own file.
+   */
+  private static void allowForOAuth(KafkaSettings settings, String suffix, String property) {
+    String named =
+        settings.client().entrySet().stream()
+            .filter(
+                it -> it.getKey().startsWith("sasl.oauthbearer.") && it.getKey().endsWith(suffix))
+            .map(Map.Entry::getValue)
+            .collect(Collectors.joining(","));
+    if (!named.isEmpty()) {
+      System.getProperties().putIfAbsent(property, named);
     }
   }
 

@@ -55,6 +55,7 @@ public final class KafkaSink implements Connector {
   private final CoordinatorApi coordinator;
   private final Supplier<CompletableFuture<?>> barrier;
   private final RecordJson json;
+  private final CopyCheckpoint checkpoint;
 
   /** When the newest copied record was raised. It is kept beside the offset, as its metadata. */
   private long newestCopiedMs;
@@ -75,7 +76,9 @@ public final class KafkaSink implements Connector {
       KafkaSettings kafka,
       KafkaSettings.Sink sink,
       CoordinatorApi coordinator,
-      Supplier<CompletableFuture<?>> barrier) {
+      Supplier<CompletableFuture<?>> barrier,
+      Webhook.Progress progress) {
+    this.checkpoint = new CopyCheckpoint(progress);
     this.barrier = barrier;
     this.kafka = kafka;
     this.topic = sink.topic();
@@ -96,10 +99,16 @@ public final class KafkaSink implements Connector {
       throws IOException, ExecutionException, InterruptedException {
     try (var clients = KafkaClients.open(kafka, Map.of("transactional.id", id, "group.id", id))) {
       clients.producer().initTransactions();
-      long offset = position(clients);
-      // Written before any record, so that a topic with records and no position is never normal.
-      commit(clients, new AlertPage(List.of(), offset));
-      long committedMs = coordinator.monotonicMs();
+      copyFrom(position(clients, assignment), clients, assignment);
+    }
+  }
+
+  private void copyFrom(long start, KafkaClients clients, Assignment assignment)
+      throws ExecutionException, InterruptedException {
+    long offset = start;
+    commit(clients, new AlertPage(List.of(), offset));
+    long committedMs = coordinator.monotonicMs();
+    try {
       while (assignment.lasts()) {
         AlertPage page =
             AlertTail.read(coordinator, assignment, offset, RECORDS_PER_TRANSACTION, Time.MAX_TIME);
@@ -109,11 +118,14 @@ public final class KafkaSink implements Connector {
           committedMs = coordinator.monotonicMs();
           offset = page.next();
         }
+        checkpoint.note(offset, coordinator.monotonicMs());
       }
+    } finally {
+      checkpoint.noteAtOnce(offset, coordinator.monotonicMs());
     }
   }
 
-  private long position(KafkaClients clients)
+  private long position(KafkaClients clients, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     List<TopicPartition> partitions = clients.partitionsOf(topic);
     OffsetAndMetadata position = clients.consumer().committed(Set.of(positionKey)).get(positionKey);
@@ -124,29 +136,52 @@ public final class KafkaSink implements Connector {
     boolean dated = parts.matches();
     newestCopiedMs = dated ? Long.parseLong(parts.group(1)) : 0;
     seen = dated ? Optional.ofNullable(parts.group(2)).flatMap(Seen::parse) : Optional.empty();
-    if (position != null) {
-      keptOffset = dated ? position.offset() : 0;
-      barrier.get().get();
-      if (seen.isPresent()) {
-        witness(seen.get());
-      }
-      OptionalLong exact = ends.resumeIn(coordinator);
-      if (exact.isEmpty() && dated) {
-        exact = readBack(clients, partitions);
-      }
-      return exact.isPresent()
-          ? exact.getAsLong()
-          : AlertTail.resumeAt(
-              coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME);
+    keptOffset = position != null && dated ? position.offset() : 0;
+    barrier.get().get();
+    if (position == null) {
+      return findPosition(clients, partitions, assignment);
     }
-    if (clients.consumer().endOffsets(partitions).values().stream().anyMatch(end -> end > 0)) {
+    if (seen.isPresent()) {
+      witness(seen.get());
+    }
+    OptionalLong exact = ends.resumeIn(coordinator);
+    if (exact.isEmpty() && dated) {
+      exact = readBack(clients, partitions);
+    }
+    if (exact.isPresent()) {
+      return exact.getAsLong();
+    }
+    long noted = dated ? checkpoint.read() : 0;
+    return noted > 0
+        ? withPossibleRepeats(noted, assignment)
+        : AlertTail.resumeAt(
+            coordinator, position.offset(), dated ? newestCopiedMs : Time.MAX_TIME);
+  }
+
+  /** For a topic that is new, or whose position Kafka has forgotten. */
+  private long findPosition(
+      KafkaClients clients, List<TopicPartition> partitions, Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
+    TopicTail tail = new TopicTail(clients.consumer(), coordinator);
+    long afterShared = tail.afterLastShared(partitions);
+    if (tail.isWhole() && (afterShared > 0 || tail.isEmpty())) {
+      return Math.max(afterShared, coordinator.firstOffset());
+    }
+    long noted = checkpoint.read();
+    if (noted == 0 && afterShared == 0) {
       throw new IOException(
-          "the topic has records, but the group %s does not say how many alerts they are;"
-                  .formatted(id)
-              + " name an empty topic");
+          "the topic has had records, but none is known to be this cluster's; name an empty topic");
     }
-    keptOffset = 0;
-    return 0;
+    return withPossibleRepeats(Math.max(noted, afterShared), assignment);
+  }
+
+  private long withPossibleRepeats(long offset, Assignment assignment) {
+    if (offset < coordinator.nextOffset()) {
+      assignment.warn(
+          "can't find its last record in the topic, and goes on from offset %d, where a few may come twice"
+              .formatted(offset));
+    }
+    return offset;
   }
 
   private void witness(Seen last) throws ExecutionException, InterruptedException {
@@ -170,9 +205,18 @@ public final class KafkaSink implements Connector {
       return OptionalLong.of(0);
     }
     try {
-      return new TopicTail(clients.consumer(), coordinator).firstUncopied(partitions);
+      TopicTail tail = new TopicTail(clients.consumer(), coordinator);
+      long afterShared = tail.afterLastShared(partitions);
+      if (tail.isWhole()) {
+        return OptionalLong.of(Math.max(afterShared, coordinator.firstOffset()));
+      }
+      return afterShared > 0 && afterShared >= checkpoint.read()
+          ? OptionalLong.of(afterShared)
+          : OptionalLong.empty();
     } catch (AuthorizationException forbidden) {
-      LOG.error("{} may not read its topic, and so may miss an alert after this rollback", name());
+      LOG.error(
+          "{} may not read its topic, and so can't tell exactly what it lacks after this rollback",
+          name());
       return OptionalLong.empty();
     }
   }

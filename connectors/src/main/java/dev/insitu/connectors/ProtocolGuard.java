@@ -95,8 +95,10 @@ final class ProtocolGuard {
               ApiVersions.class,
               Time.class);
       constructor.setAccessible(true);
+      ProducerConfig config = new ProducerConfig(all);
+      ProducerMetadata metadata = new ExistingTopicsMetadata(config);
       return constructor.newInstance(
-          new ProducerConfig(all), null, null, null, null, null, new ApiVersions(), clock);
+          config, null, null, metadata, null, null, new ApiVersions(), clock);
     } catch (InvocationTargetException misconfigured) {
       throw new KafkaException(misconfigured.getCause());
     } catch (ReflectiveOperationException otherRelease) {

@@ -7,12 +7,10 @@ import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.protocol.message.Command;
 import java.io.IOException;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ExecutionException;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.common.TopicPartition;
@@ -44,6 +42,7 @@ final class TopicTail {
   private final Consumer<byte[], byte[]> consumer;
   private final CoordinatorApi log;
   private boolean topicIsWhole = true;
+  private boolean topicIsEmpty = true;
 
   /** The log must be wholly applied. */
   TopicTail(Consumer<byte[], byte[]> consumer, CoordinatorApi log) {
@@ -51,18 +50,25 @@ final class TopicTail {
     this.log = log;
   }
 
-  /** The log's first offset that was not copied, unless Kafka has deleted what would show it. */
-  OptionalLong firstUncopied(List<TopicPartition> partitions)
+  /** The offset after the log's last record that the topic has too, or 0. Call it first. */
+  long afterLastShared(List<TopicPartition> partitions)
       throws IOException, ExecutionException, InterruptedException {
     long last = -1;
     for (TopicPartition partition : partitions) {
       last = Math.max(last, lastSharedIn(partition));
     }
     consumer.assign(List.of());
-    if (last >= 0) {
-      return OptionalLong.of(last + 1);
-    }
-    return topicIsWhole ? OptionalLong.of(log.firstOffset()) : OptionalLong.empty();
+    return last + 1;
+  }
+
+  /** Whether Kafka has deleted nothing that could have shown a later shared record. */
+  boolean isWhole() {
+    return topicIsWhole;
+  }
+
+  /** Whether it found no committed record. Aborted ones and their markers take offsets too. */
+  boolean isEmpty() {
+    return topicIsEmpty;
   }
 
   /** The offset in the log of the partition's last record that the log has too, or -1. */
@@ -75,6 +81,7 @@ final class TopicTail {
     for (int step = FIRST_STEP; until > oldest; step = Math.min(LONGEST_STEP, 4 * step)) {
       long from = Math.max(oldest, until - step);
       List<Copy> copies = read(partition, from, until);
+      topicIsEmpty &= copies.isEmpty();
       for (int i = copies.size() - 1; i >= 0; i--) {
         if (isInLog(copies.get(i))) {
           return copies.get(i).offset;
@@ -88,18 +95,8 @@ final class TopicTail {
 
   private List<Copy> read(TopicPartition partition, long from, long until) throws IOException {
     List<Copy> copies = new ArrayList<>();
-    consumer.seek(partition, from);
-    for (long position = from; position < until; ) {
-      for (var record : consumer.poll(Duration.ofMillis(Connector.TIMEOUT_MS))) {
-        if (record.offset() < until) {
-          copies.add(copyOf(record.value()));
-        }
-      }
-      if (consumer.position(partition) == position) {
-        throw new IOException(partition + " gives no answer when it is read back");
-      }
-      position = consumer.position(partition);
-    }
+    PartitionScan.read(
+        consumer, partition, from, until, record -> copies.add(copyOf(record.value())));
     return copies;
   }
 

@@ -151,6 +151,7 @@ final class TrimmedFetches {
           if (!method.getName().equals("streamingIterator")) {
             return call(batch, method, arguments);
           }
+          NativeCodecs.load(batch.compressionType().name);
           BufferSupplier buffers = (BufferSupplier) arguments[0];
           return batch instanceof DefaultRecordBatch current
               ? new RecordTrimmer(current, buffers)

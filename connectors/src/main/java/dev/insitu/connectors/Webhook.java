@@ -12,10 +12,6 @@ import dev.insitu.host.config.WebhookSettings;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import java.io.IOException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.NavigableSet;
@@ -35,9 +31,11 @@ import org.slf4j.LoggerFactory;
 public final class Webhook implements Connector {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
   private static final int PAGE = 100;
+  private static final int CONFLICT = 409;
+  private static final long NOT_RESUMED = -1;
 
   /** The answers that blame the record. Any other failure is the receiver's, and all must wait. */
-  private static final Set<Integer> REFUSALS = Set.of(400, 409, 413, 422);
+  private static final Set<Integer> REFUSALS = Set.of(400, CONFLICT, 413, 422);
 
   private static final int REFUSALS_TO_SET_ASIDE = 5;
   private static final int MOST_SET_ASIDE = 1_000;
@@ -63,13 +61,16 @@ public final class Webhook implements Connector {
   private final CoordinatorApi coordinator;
   private final Progress progress;
   private final RecordJson json;
-  private final HttpClient http =
-      HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
+  private final WebhookClient client;
 
   /** Outlives an assignment, so that a retry repeats only the record that failed. */
   private long offset;
 
+  private Command.Posted noted = new Command.Posted(0, List.of());
   private long notedMs;
+
+  /** Another node may have posted the records before this offset, and not have noted it. */
+  private long repeatsUntil = NOT_RESUMED;
 
   /** How often in a row the record at the offset has been refused. */
   private int refusals;
@@ -85,6 +86,7 @@ public final class Webhook implements Connector {
     this.settings = settings;
     this.coordinator = coordinator;
     this.progress = progress;
+    this.client = new WebhookClient(settings);
     this.json = new RecordJson(coordinator);
   }
 
@@ -96,18 +98,13 @@ public final class Webhook implements Connector {
   @Override
   public void work(Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
-    Command.Posted noted = resume();
+    resume();
     boolean delivering = false;
     while (assignment.lasts()) {
       if (coordinator.monotonicMs() >= retryAsideMs) {
         postSetAside(assignment);
       }
-      Command.Posted reached = new Command.Posted(offset, List.copyOf(setAside));
-      if (!reached.equals(noted) && coordinator.monotonicMs() - notedMs >= CHECKPOINT_MS) {
-        progress.notePosted(reached.count(), reached.refused()).get();
-        noted = reached;
-        notedMs = coordinator.monotonicMs();
-      }
+      noteProgress();
       AlertPage page = AlertTail.read(coordinator, assignment, offset, PAGE, waitingSinceMs());
       for (AlertPage.Item item : page.items()) {
         if (!assignment.lasts()) {
@@ -118,7 +115,10 @@ public final class Webhook implements Connector {
         }
         offset = item.offset();
         assignment.reached(Math.min(waitingSinceMs(), item.record().raisedAtMs()));
-        deliver(item);
+        noteProgress();
+        if (!deliver(item)) {
+          continue;
+        }
         offset++;
         assignment.carried(1);
         if (!delivering) {
@@ -131,14 +131,33 @@ public final class Webhook implements Connector {
     }
   }
 
+  private void noteProgress() throws ExecutionException, InterruptedException {
+    if (coordinator.monotonicMs() - notedMs < CHECKPOINT_MS) {
+      return;
+    }
+    Command.Posted reached = new Command.Posted(offset, List.copyOf(setAside));
+    if (!reached.equals(noted)) {
+      progress.notePosted(reached.count(), reached.refused()).get();
+      noted = reached;
+      notedMs = coordinator.monotonicMs();
+    }
+  }
+
   private long waitingSinceMs() {
     return setAside.isEmpty() ? Time.MAX_TIME : oldestAsideMs;
   }
 
-  /** Goes on from the log's note, if another node has come further, and returns that note. */
-  private Command.Posted resume() throws ExecutionException, InterruptedException {
+  /** Goes on from the log's note, if another node has come further. */
+  private void resume() throws ExecutionException, InterruptedException {
     long count = progress.posted().get();
     List<Long> refused = progress.refused().get().stream().filter(it -> it < count).toList();
+    if (count == 0 && repeatsUntil == NOT_RESUMED) {
+      // A new webhook is owed nothing that retention removed before it began.
+      offset = coordinator.firstOffset();
+    }
+    if (count > offset || repeatsUntil == NOT_RESUMED) {
+      repeatsUntil = coordinator.nextOffset();
+    }
     if (count > offset) {
       offset = count;
       refusals = 0;
@@ -147,25 +166,37 @@ public final class Webhook implements Connector {
     }
     // If the receiver has been refusing everything, it gets all in order once it is mended.
     retryAsideMs = Time.MIN_TIME;
-    return new Command.Posted(count, refused);
+    noted = new Command.Posted(count, refused);
   }
 
   /**
-   * Returns if the record was accepted. After a failure, the offset says whether it is set aside.
+   * Returns whether the record was accepted, and else it is set aside. After a failure, the offset
+   * says whether it is.
    */
-  private void deliver(AlertPage.Item item) throws IOException, InterruptedException {
-    int status = post(item);
-    refusals = REFUSALS.contains(status) ? refusals + 1 : 0;
-    if (refusals >= REFUSALS_TO_SET_ASIDE && setAside.size() < MOST_SET_ASIDE) {
-      LOG.error(
-          "The webhook keeps answering {} to the record at offset {}. It is posted again and again, but later ones no longer wait for it",
-          status,
-          offset);
-      setAside.add(offset++);
-      refusals = 0;
-    }
-    if (status / 100 != 2) {
-      throw new IOException(settings + " answered " + status);
+  private boolean deliver(AlertPage.Item item) throws IOException {
+    while (true) {
+      int status = post(item);
+      refusals = REFUSALS.contains(status) ? refusals + 1 : 0;
+      if (status / 100 == 2) {
+        repeatsUntil = 0;
+        return true;
+      }
+      boolean hasRoom = setAside.size() < MOST_SET_ASIDE;
+      boolean givesWay = hasRoom && refusals >= REFUSALS_TO_SET_ASIDE;
+      if (givesWay) {
+        LOG.error(
+            "The webhook keeps answering {} to the record at offset {}. It is posted again and again, but later ones no longer wait for it",
+            status,
+            offset);
+        setAside.add(offset++);
+        refusals = 0;
+      }
+      // Some receivers refuse each repeat. A failure's pause for each would add up to hours.
+      if (!(hasRoom && status == CONFLICT && item.offset() < repeatsUntil)) {
+        throw new IOException(settings + " answered " + status);
+      } else if (givesWay) {
+        return false;
+      }
     }
   }
 
@@ -176,7 +207,7 @@ public final class Webhook implements Connector {
     Long refused = setAside.ceiling(0L);
     while (refused != null && assignment.lasts()) {
       // The first success may mean that the receiver is mended, and can take the earlier ones too.
-      boolean accepted = postAgain(refused);
+      boolean accepted = postAgain(refused, assignment);
       refused = setAside.ceiling(accepted && !anyAccepted ? 0 : refused + 1);
       anyAccepted |= accepted;
     }
@@ -189,16 +220,21 @@ public final class Webhook implements Connector {
    * Returns whether the receiver has now accepted this record, which was set aside, or no longer
    * wants it.
    */
-  private boolean postAgain(long refused)
+  private boolean postAgain(long refused, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     if (refused < coordinator.firstOffset()) {
-      LOG.error(
-          "Retention removed the record at offset {}, which the webhook never accepted", refused);
+      assignment.warn(
+          "missed the record at offset %d, which retention removed while the receiver refused it"
+              .formatted(refused));
       setAside.remove(refused);
       return false;
     }
-    // After a restore of the log, the offset may hold nothing.
     List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, refused, 1, 0).get().items();
+    if (!found.isEmpty() && found.get(0).offset() != refused) {
+      // A restore has left the offset unused, and a read passes on to the next record.
+      setAside.remove(refused);
+      return false;
+    }
     if (!found.isEmpty() && refused == setAside.first()) {
       oldestAsideMs = found.get(0).record().raisedAtMs();
     }
@@ -231,17 +267,7 @@ public final class Webhook implements Connector {
   }
 
   /** Returns the status of the answer. */
-  private int post(AlertPage.Item item) throws IOException, InterruptedException {
-    ObjectNode event = cloudEvent(item.offset(), item.record());
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(settings.url())
-            .timeout(Duration.ofMillis(TIMEOUT_MS))
-            .header("Content-Type", "application/cloudevents+json; charset=UTF-8")
-            .POST(HttpRequest.BodyPublishers.ofString(event.toString()));
-    settings.token().ifPresent(token -> request.header("Authorization", "Bearer " + token));
-    // The time limit covers only the answer's head, so its body is never waited for.
-    var answer = http.send(request.build(), HttpResponse.BodyHandlers.ofInputStream());
-    answer.body().close();
-    return answer.statusCode();
+  private int post(AlertPage.Item item) throws IOException {
+    return client.post(cloudEvent(item.offset(), item.record()).toString());
   }
 }

@@ -1,11 +1,19 @@
 package dev.insitu.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.net.httpserver.HttpServer;
+import dev.insitu.host.config.KafkaSettings;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.kafka.clients.consumer.MockConsumer;
 import org.apache.kafka.clients.producer.MockProducer;
 import org.apache.kafka.common.Node;
@@ -35,6 +43,51 @@ class KafkaClientsTest {
     assertThat(new KafkaClients(consumer, new MockProducer<>()).reachablePartitionsOf("in"))
         .extracting(TopicPartition::partition)
         .containsExactlyInAnyOrder(0, 2);
+  }
+
+  @Test
+  void aTokenEndpointInTheSettingsIsAskedForAToken() throws Exception {
+    HttpServer endpoint =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    AtomicBoolean asked = new AtomicBoolean();
+    String token =
+        encoded("{\"alg\":\"none\"}") + "." + encoded("{\"sub\":\"a\",\"exp\":9999999999}") + ".x";
+    byte[] answer = ("{\"access_token\":\"" + token + "\"}").getBytes(UTF_8);
+    endpoint.createContext(
+        "/token",
+        exchange -> {
+          asked.set(true);
+          exchange.sendResponseHeaders(200, answer.length);
+          exchange.getResponseBody().write(answer);
+          exchange.close();
+        });
+    endpoint.start();
+    String oauth = "org.apache.kafka.common.security.oauthbearer.OAuthBearerLogin";
+    try (ServerSocket broker = new ServerSocket(0, 10, InetAddress.getLoopbackAddress())) {
+      Map<String, String> client =
+          Map.of(
+              "bootstrap.servers",
+              "127.0.0.1:" + broker.getLocalPort(),
+              "security.protocol",
+              "SASL_PLAINTEXT",
+              "sasl.mechanism",
+              "OAUTHBEARER",
+              "sasl.oauthbearer.token.endpoint.url",
+              "http://127.0.0.1:" + endpoint.getAddress().getPort() + "/token",
+              "sasl.login.callback.handler.class",
+              oauth + "CallbackHandler",
+              "sasl.jaas.config",
+              oauth + "Module required clientId=a clientSecret=b;");
+      KafkaClients.open(new KafkaSettings(client, List.of(), List.of()), Map.of()).close();
+    } finally {
+      endpoint.stop(0);
+    }
+
+    assertThat(asked).isTrue();
+  }
+
+  private static String encoded(String json) {
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(json.getBytes(UTF_8));
   }
 
   private static PartitionInfo ledBy(int partition, int broker) {

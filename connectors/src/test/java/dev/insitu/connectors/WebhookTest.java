@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.FakeCoordinator;
 import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.WebhookSettings;
@@ -15,6 +16,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +35,11 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private static final int CHECKS = 30;
 
   private final FakeCoordinator coordinator = new FakeCoordinator();
+  private final List<String> losses = new ArrayList<>();
+  private final List<Long> notes = new ArrayList<>();
+  private long firstOffset;
+  private long unusedOffset = -1;
+  private int failures;
   private final List<Integer> accepted = new CopyOnWriteArrayList<>();
   private final HttpServer receiver =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -117,9 +124,72 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     assertThat(posted).isEqualTo(6);
   }
 
+  @Test
+  void aSlowReceiversProgressIsNotedWithinAPage() throws Exception {
+    run(webhook());
+
+    assertThat(notes).containsExactly(1L, 2L, 3L, 4L);
+  }
+
+  @Test
+  void aRefusedRecordThatRetentionRemovesIsALoss() throws Exception {
+    posted = 4;
+    refused = List.of(1L);
+    firstOffset = 2;
+    run(webhook());
+
+    assertThat(losses).singleElement().asString().contains("missed the record at offset 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void whatRetentionRemovedIsALossOnlyToAWebhookThatHadBegun(int count) throws Exception {
+    posted = count;
+    firstOffset = 2;
+    run(webhook());
+
+    assertThat(accepted).containsExactly(2, 3);
+    assertThat(losses).hasSize(count);
+  }
+
+  @Test
+  void noOtherRecordIsPostedForARefusedOneWhoseOffsetIsUnused() throws Exception {
+    posted = 4;
+    refused = List.of(1L);
+    unusedOffset = 1;
+    run(webhook());
+
+    assertThat(accepted).isEmpty();
+  }
+
+  @Test
+  void repeatsThatAreRefusedAfterAFailoverCostNoPause() throws Exception {
+    posted = 1;
+    statusOfOffset = offset -> offset < 3 ? 409 : 200;
+    run(webhook());
+
+    assertThat(accepted).containsExactly(3);
+    assertThat(refused).containsExactly(1L, 2L);
+    assertThat(failures).isZero();
+  }
+
   private Webhook webhook() {
     URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
-    return new Webhook(new WebhookSettings(url, Optional.empty(), "", choice), coordinator, this);
+    return new Webhook(new WebhookSettings(url, Optional.empty(), "", choice), log(), this);
+  }
+
+  /** The coordinator, less the records that retention or a restore has removed. */
+  private CoordinatorApi log() {
+    return TrimmedFetches.proxy(
+        CoordinatorApi.class,
+        (self, method, arguments) -> {
+          if (method.getName().equals("records") && arguments[1].equals(unusedOffset)) {
+            arguments[1] = unusedOffset + 1;
+          }
+          return method.getName().equals("firstOffset")
+              ? firstOffset
+              : TrimmedFetches.call(coordinator, method, arguments);
+        });
   }
 
   /** Tries again after each failure, as a node does, until its turn is over. */
@@ -128,6 +198,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
       try {
         webhook.work(this);
       } catch (IOException refusal) {
+        failures++;
         coordinator.monotonicMs += Connector.TIMEOUT_MS;
       }
     }
@@ -161,6 +232,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   @Override
   public CompletableFuture<?> notePosted(long count, List<Long> offsets) {
     posted = count;
+    notes.add(count);
     refused = offsets;
     return completedFuture(count);
   }
@@ -193,5 +265,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   public void refused(int records, String topic) {}
 
   @Override
-  public void warn(String loss) {}
+  public void warn(String loss) {
+    losses.add(loss);
+  }
 }

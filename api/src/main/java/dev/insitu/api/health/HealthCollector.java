@@ -157,12 +157,28 @@ public final class HealthCollector {
   }
 
   private Group group(String name, String role, List<String> members) {
-    return new Group(
-        name,
-        role,
+    List<NodeStatus> nodes =
         members.stream()
             .map(it -> answers.getOrDefault(it, new NodeStatus(it, NodeStatus.State.NO_ANSWER, "")))
-            .toList());
+            .toList();
+    return new Group(name, role, nodes.stream().map(it -> checkConnectors(it, nodes)).toList());
+  }
+
+  /** Only a group's leader runs connectors, and it can't know of those that its own file lacks. */
+  private static NodeStatus checkConnectors(NodeStatus status, List<NodeStatus> group) {
+    if (!status.build().hasConnectors() || !status.detail().isEmpty()) {
+      return status;
+    }
+    List<Integer> own = status.build().getConnectors().getHashesList();
+    for (NodeStatus other : group) {
+      if (!own.containsAll(other.build().getConnectors().getHashesList())) {
+        String detail =
+            "its node.json lacks a connector that %s has, which stops while this node leads"
+                .formatted(other.node());
+        return new NodeStatus(status.node(), status.state(), detail, status.note(), status.build());
+      }
+    }
+    return status;
   }
 
   private static NodeStatus shortened(NodeStatus status) {

@@ -7,6 +7,8 @@ import dev.insitu.protocol.cluster.Topology.Group;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.NodeStatus;
+import dev.insitu.protocol.proto.ConnectorNames;
+import dev.insitu.protocol.proto.NodeBuild;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -22,6 +24,7 @@ class HealthCollectorTest {
           Topology.DEFAULT_BEAT_MS);
 
   private final Map<String, HealthCollector> running = new HashMap<>();
+  private final Map<String, NodeBuild> builds = new HashMap<>();
   private final List<Message> sent = new ArrayList<>();
 
   HealthCollectorTest() {
@@ -59,6 +62,22 @@ class HealthCollectorTest {
     assertThat(sent.get(0).toString().length()).isLessThan(2_000);
   }
 
+  /** The third coordinator's build does not tell its connectors. */
+  @Test
+  void aNodeThatLacksAConnectorOfItsGroupNeedsAttention() {
+    NodeBuild.Builder build = NodeBuild.newBuilder().setVersion("0.5.0");
+    builds.put("c0", build.setConnectors(ConnectorNames.newBuilder().addHashes(7)).build());
+    builds.put("c1", build.setConnectors(ConnectorNames.getDefaultInstance()).build());
+    builds.put("s1a", build.build());
+    CompletableFuture<HealthCollector.Report> report = running.get("c0").ask(0);
+    running.get("c0").poll(0);
+
+    assertThat(report.join().groups().stream().flatMap(group -> group.nodes().stream()))
+        .filteredOn(status -> status.detail().contains("lacks a connector that c0 has"))
+        .extracting(NodeStatus::node)
+        .containsExactly("c1");
+  }
+
   private static List<String> silentIn(CompletableFuture<HealthCollector.Report> report) {
     assertThat(report).isCompleted();
     return report.join().groups().stream()
@@ -86,6 +105,12 @@ class HealthCollectorTest {
           }
         };
     NodeStatus ready = new NodeStatus(name, NodeStatus.State.READY, "");
-    running.put(name, new HealthCollector(name, () -> TOPOLOGY, links, () -> ready));
+    running.put(
+        name,
+        new HealthCollector(
+            name,
+            () -> TOPOLOGY,
+            links,
+            () -> ready.with(builds.getOrDefault(name, ready.build()))));
   }
 }

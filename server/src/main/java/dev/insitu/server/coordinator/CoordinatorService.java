@@ -228,11 +228,11 @@ final class CoordinatorService implements CoordinatorApi {
     Connections connections = runtime.config().connections();
     List<Connector> connectors = new ArrayList<>();
     for (KafkaSettings kafka : connections.kafka().stream().toList()) {
-      kafka
-          .alerts()
-          .forEach(
-              sink ->
-                  connectors.add(new KafkaSink(kafka, sink, this, () -> runtime.log().barrier())));
+      for (KafkaSettings.Sink sink : kafka.alerts()) {
+        // No webhook's name has a colon.
+        Webhook.Progress progress = logService.progressOf("kafka:" + sink.topic());
+        connectors.add(new KafkaSink(kafka, sink, this, () -> runtime.log().barrier(), progress));
+      }
     }
     connections
         .webhooks()

@@ -9,6 +9,7 @@ import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.connectors.ConnectorRunner;
+import dev.insitu.connectors.NativeCodecs;
 import dev.insitu.host.Build;
 import dev.insitu.host.Reloaded;
 import dev.insitu.host.clock.ClockCheckpointer;
@@ -21,6 +22,7 @@ import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.NodeBuild;
 import dev.insitu.replication.LogSettings;
 import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
@@ -121,7 +123,7 @@ public final class NodeRuntime implements AutoCloseable {
             config.name(),
             this::topology,
             links,
-            () -> health.status().withNote(role.note()).with(levels.build()));
+            () -> health.status().withNote(role.note()).with(build()));
     metrics.gauge(
         "insitu_feature_level",
         "The cluster's feature level, as far as this node has learned it",
@@ -146,6 +148,7 @@ public final class NodeRuntime implements AutoCloseable {
     }
     metrics.describe(config.name(), links, log);
     metrics.describe(links.distant().byRule(), role::catalog);
+    NativeCodecs.unpackInto(config.data().resolve("scratch-codecs"));
     connectorRunner =
         new ConnectorRunner(role.connectors(), this::leadsLog, this::nowMs, metrics.registry());
     InetSocketAddress address = config.listen().http().resolve();
@@ -208,6 +211,10 @@ public final class NodeRuntime implements AutoCloseable {
         config.peers()::certifiedFrom,
         config.shardSecret(),
         config.topology().beatMs());
+  }
+
+  private NodeBuild build() {
+    return levels.build().toBuilder().setConnectors(connectorRunner.names()).build();
   }
 
   private boolean intercept(String from, Message message) {

@@ -1,0 +1,103 @@
+package dev.insitu.connectors;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import dev.insitu.host.config.WebhookSettings;
+import java.io.IOException;
+import java.net.SocketException;
+import java.nio.charset.StandardCharsets;
+import java.util.concurrent.CompletableFuture;
+import org.apache.hc.client5.http.classic.methods.HttpPost;
+import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
+import org.apache.hc.client5.http.impl.classic.HttpClients;
+import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.NoHttpResponseException;
+import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.io.entity.EntityUtils;
+import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.net.URIAuthority;
+
+/** Posts CloudEvents to one receiver, and tells the status of each answer. */
+final class WebhookClient {
+  private static final ContentType CLOUD_EVENT =
+      ContentType.create("application/cloudevents+json", StandardCharsets.UTF_8);
+
+  /** An answer's body is read only so that its connection can be used again. */
+  private static final long BODY_MS = 100;
+
+  /** By default an endless head would fill the heap. */
+  private static final Http1Config HEAD_LIMITS =
+      Http1Config.custom().setMaxLineLength(32 << 10).setMaxHeaderCount(200).build();
+
+  private final WebhookSettings settings;
+  private final CloseableHttpClient http =
+      HttpClients.custom()
+          .useSystemProperties()
+          .setConnectionManager(
+              PoolingHttpClientConnectionManagerBuilder.create()
+                  .useSystemProperties()
+                  .setConnectionFactory(
+                      ManagedHttpClientConnectionFactory.builder().http1Config(HEAD_LIMITS).build())
+                  .build())
+          .setDefaultRequestConfig(RequestConfig.custom().setAuthenticationEnabled(false).build())
+          .disableAutomaticRetries()
+          .disableRedirectHandling()
+          .disableCookieManagement()
+          .disableContentCompression()
+          .build();
+
+  WebhookClient(WebhookSettings settings) {
+    this.settings = settings;
+  }
+
+  int post(String event) throws IOException {
+    try {
+      return postOnce(event);
+    } catch (NoHttpResponseException | SocketException closed) {
+      // A receiver may close an idle connection at any time, which is no failure of its own.
+      return postOnce(event);
+    }
+  }
+
+  private int postOnce(String event) throws IOException {
+    HttpPost request = new HttpPost(settings.url());
+    // The client refuses a URL that names a user.
+    request.setAuthority(
+        new URIAuthority(request.getAuthority().getHostName(), request.getAuthority().getPort()));
+    request.setEntity(new StringEntity(event, CLOUD_EVENT));
+    settings.token().ifPresent(token -> request.setHeader("Authorization", "Bearer " + token));
+    ClassicHttpResponse answer;
+    CompletableFuture<Boolean> deadline = cancelAfter(request, Connector.TIMEOUT_MS);
+    try {
+      answer = http.executeOpen(null, request, null);
+    } catch (IOException failure) {
+      throw request.isCancelled() ? new IOException(settings + " did not answer in time") : failure;
+    } finally {
+      deadline.complete(false);
+    }
+    discardBody(request, answer);
+    return answer.getCode();
+  }
+
+  private static void discardBody(HttpPost request, ClassicHttpResponse answer) {
+    CompletableFuture<Boolean> deadline = cancelAfter(request, BODY_MS);
+    try (answer) {
+      EntityUtils.consume(answer.getEntity());
+    } catch (IOException ignored) {
+      // The status counts, however the body ends.
+    } finally {
+      deadline.complete(false);
+    }
+  }
+
+  /** Closes the request's connection, unless the result is completed with false before that. */
+  private static CompletableFuture<Boolean> cancelAfter(HttpPost request, long delayMs) {
+    var isDue = new CompletableFuture<Boolean>().completeOnTimeout(true, delayMs, MILLISECONDS);
+    var unused = isDue.thenApply(due -> due && request.cancel());
+    return isDue;
+  }
+}
