@@ -3,6 +3,7 @@ package dev.insitu.cli;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.microsoft.playwright.BrowserContext;
 import com.microsoft.playwright.BrowserType;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Playwright;
@@ -22,10 +23,15 @@ import org.assertj.core.api.Assertions;
  * has failed, broken the content security policy, or fetched from elsewhere.
  */
 final class Browser implements AutoCloseable {
+  private static final int WIDE = 1440;
+  private static final int HIGH = 900;
+
   final Page page;
   final String address;
 
   private final Playwright playwright;
+  private final BrowserContext context;
+  private final List<String> others;
   private final List<String> complaints = new ArrayList<>();
 
   /** Skips the test if there is no Chromium. The page may also fetch from the other addresses. */
@@ -36,39 +42,47 @@ final class Browser implements AutoCloseable {
     playwright =
         Playwright.create(
             new Playwright.CreateOptions().setEnv(Map.of("PLAYWRIGHT_SKIP_BROWSER_DOWNLOAD", "1")));
-    page =
+    this.others = List.of(others);
+    context =
         playwright
             .chromium()
             .launch(new BrowserType.LaunchOptions().setExecutablePath(chromium.get()))
-            .newPage(
-                new com.microsoft.playwright.Browser.NewPageOptions()
+            .newContext(
+                new com.microsoft.playwright.Browser.NewContextOptions()
                     .setLocale("en-GB")
                     .setTimezoneId("Europe/Zagreb"));
-    beWide();
-    page.setDefaultTimeout(TestCluster.TIMEOUT_MS);
+    page = newTab();
+  }
+
+  /** It shares the first tab's local storage, and is held to the same rules. */
+  Page newTab() {
+    Page tab = context.newPage();
+    tab.setViewportSize(WIDE, HIGH);
+    tab.setDefaultTimeout(TestCluster.TIMEOUT_MS);
     PlaywrightAssertions.setDefaultAssertionTimeout(TestCluster.TIMEOUT_MS);
-    page.onPageError(complaints::add);
-    page.onDialog(
+    tab.onPageError(complaints::add);
+    tab.onDialog(
         dialog -> {
           if (!dialog.type().equals("confirm")) {
             complaints.add("a script opened a dialog");
           }
           dialog.accept();
         });
-    page.onConsoleMessage(
+    tab.onConsoleMessage(
         message -> {
           if (message.type().equals("error")
               && !message.text().startsWith("Failed to load resource")) {
             complaints.add(message.text());
           }
         });
-    page.onRequest(
+    tab.onRequest(
         request -> {
           if (!request.url().startsWith(address)
-              && Stream.of(others).noneMatch(request.url()::startsWith)) {
+              && others.stream().noneMatch(request.url()::startsWith)) {
             complaints.add("fetched " + request.url());
           }
         });
+    return tab;
   }
 
   static Browser signedIn(String address, String token) {
@@ -94,7 +108,7 @@ final class Browser implements AutoCloseable {
   }
 
   void beWide() {
-    page.setViewportSize(1440, 900);
+    page.setViewportSize(WIDE, HIGH);
   }
 
   void beNarrow() {

@@ -52,6 +52,7 @@ public record Asset(String name, String mediaType, byte[] content) {
                 "lists.js",
                 "loading.js",
                 "main.js",
+                "notices.js",
                 "openid.js",
                 "pages.js",
                 "pending.js",

@@ -25,7 +25,7 @@ final class CaseEditRoutes {
   private static final int MOST_COMMENT_CHARACTERS = 4000;
   private static final int MOST_NAME_CHARACTERS = 200;
   private static final int MOST_KEY_CHARACTERS = 4000;
-  private static final Pattern TAG = Pattern.compile("\"([0-9]{1,9})\"");
+  private static final Pattern TAG = Pattern.compile("\"([0-9]{1,9})(?:\\.([0-9]{1,18}))?\"");
   private static final String OPENING = "the body is a JSON object with key, and perhaps comment";
   private static final String EDIT =
       "the body is a JSON object with any of status, assignee and comment";
@@ -82,21 +82,23 @@ final class CaseEditRoutes {
     }
     EditCase.Builder command = EditCase.newBuilder().setId(CaseRoutes.idOf(request)).setEdit(edit);
     Optional<String> tag = request.header("If-Match");
-    tag.filter(it -> !it.equals("*"))
-        .map(CaseEditRoutes::versionIn)
-        .ifPresent(command::setExpectedVersion);
+    tag.filter(it -> !it.equals("*")).ifPresent(it -> expect(command, it));
     return coordinator
         .cases()
         .edit(command.setOverrules(tag.isPresent()).build(), asked)
         .thenApply(CaseRoutes::reply);
   }
 
-  private static int versionIn(String tag) {
+  /** The tag of a coordinator that has yet to be upgraded does not count the alerts. */
+  private static void expect(EditCase.Builder command, String tag) {
     Matcher version = TAG.matcher(tag);
     if (!version.matches()) {
       throw Problem.badRequest("If-Match takes * or the case's ETag, with its quotes");
     }
-    return Integer.parseInt(version.group(1));
+    command.setExpectedVersion(Integer.parseInt(version.group(1)));
+    if (version.group(2) != null) {
+      command.setExpectedAlerts(Long.parseLong(version.group(2)));
+    }
   }
 
   private CompletableFuture<Reply> putOnList(Request request) {

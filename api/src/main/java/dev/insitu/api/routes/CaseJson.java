@@ -21,7 +21,7 @@ public final class CaseJson {
   }
 
   static String tagOf(Case one) {
-    return "\"" + one.getVersion() + "\"";
+    return "\"" + one.getVersion() + "." + CaseRows.alertCount(one) + "\"";
   }
 
   static void write(JsonGenerator json, Case one) throws IOException {

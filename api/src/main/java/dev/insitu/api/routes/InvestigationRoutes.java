@@ -178,6 +178,7 @@ final class InvestigationRoutes {
       throws IOException {
     Schema stream =
         Schema.named(search.stream(), coordinator.streams()).orElse(lanes.get(0).stream());
+    json.writeStringField("key", search.key());
     json.writeArrayFieldStart("events");
     for (FoundEvent found : findings.events()) {
       json.writeStartObject();

@@ -53,10 +53,12 @@ public final class KeySpelling {
     Map<PartitionKey, Optional<String>> byKey = new HashMap<>();
     Map<String, String> byRule = new HashMap<>();
     for (Rule rule : rules) {
-      if (name == null ? !isPlainText(rule.key()) : rule.name().equals(name)) {
+      if (name == null || rule.name().equals(name)) {
+        boolean mayCut = name != null || !isPlainText(rule.key());
         byKey
             .computeIfAbsent(rule.key(), key -> ifItFits(key, written))
             .filter(spelled -> !spelled.equals(written))
+            .filter(spelled -> mayCut || spelled.length() >= written.length())
             .ifPresent(spelled -> byRule.put(rule.name(), spelled));
       }
     }

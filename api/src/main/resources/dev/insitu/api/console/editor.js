@@ -1,15 +1,17 @@
 // The page of rules, and their editor. It changes only the version of a rule that its user has seen.
 
-import { address, call, exchange, get, isPassing, newChange, patiently } from "./api.js";
+import { address, call, get, getStatus, isPassing, me, newChange, patiently, whileSeen } from "./api.js";
 import { backtest, forgetBacktest, isTried, noteText, startBacktests } from "./backtest.js";
-import { button, byId, html, remember, show } from "./dom.js";
+import { button, byId, go, html, link, remember, show } from "./dom.js";
 import { drafts } from "./drafts.js";
 import { amount, dateTime, duration } from "./format.js";
+import { announce } from "./notices.js";
 import { precisionOf } from "./precision.js";
 import { onRules, pathOf, ruleRow, sentEvents } from "./rules.js";
 import { allShadows, shadowOf, showVersions, startVersions } from "./versions.js";
 
 const CHECK_AFTER_MS = 250;
+const COSTS_EVERY_MS = 3000;
 // A list that was asked for before a save does not have the new version yet.
 const MOST_UNLISTED = 3;
 const NEW_RULE = "";
@@ -24,11 +26,14 @@ let name;
 let draft;
 let checked;
 let timer;
-let changing = false;
+// The rules from whose page a change is on its way.
+const changing = new Set();
 // The version that was saved here, until it is live or will never be.
 let awaited;
 
 const shadowPath = (rule) => address(pathOf(rule), { shadow: true });
+const isInSight = (rule) => name === rule && editor.checkVisibility();
+const isUnsaved = (one) => Boolean(one) && one.text !== one.base;
 const listed = (wanted) => rules.find((rule) => rule.name === wanted);
 
 export const rulesPage = {
@@ -43,25 +48,30 @@ export const rulesPage = {
     byId("shadow-rule").addEventListener("click", runAsShadow);
     byId("try-rule").addEventListener("click", () => backtest(editor.value, Number(byId("try-span").value)));
     byId("save-rule").addEventListener("click", () => {
-      if (isTried(editor.value) || confirm(UNTRIED)) change("PUT", checked.rule, checked.rule === name && draft.etag);
+      if (isTried(editor.value) || confirm(UNTRIED)) save();
     });
     byId("discard-draft").addEventListener("click", discard);
     byId("delete-rule").addEventListener("click", () => {
-      if (confirm(`Delete ${name}? Its alerts stay.`)) change("DELETE", name, draft.etag);
+      if (confirm(`Delete ${name}? Its alerts stay.`)) remove();
     });
     onRules((latest, current) => {
       rules = latest;
       showList();
       if (current && awaited) followPreparation(rules.find((rule) => rule.name === awaited.name));
+      if (current && !main.hidden) noteIfOutdated().catch(() => {});
     });
+    // Only a token that may administer is told what the rules cost the coordinators.
+    if (me.rights.includes("administer")) whileSeen(COSTS_EVERY_MS, () => (main.hidden ? 250 : refreshCosts()), () => workMs.clear());
   },
   open(params) {
     open(params.get("name") ?? NEW_RULE);
     if (params.has("name")) byId("editor-card").scrollIntoView({ block: "nearest" });
-    // Only a token that may administer is told what the rules cost the coordinators.
-    get("v1/costs").then((costs) => (workMs = new Map(costs.rules.map((rule) => [rule.name, rule.work_ms]))), () => {});
   },
 };
+
+async function refreshCosts() {
+  workMs = new Map((await getStatus("v1/costs")).rules.map((rule) => [rule.name, rule.work_ms]));
+}
 
 function templateFor(stream) {
   const key = stream?.columns.find((column) => !column.type.startsWith("UNCERTAIN"));
@@ -84,30 +94,52 @@ function showList() {
     row.firstChild.ariaCurrent = rule.name === name || null;
     return row;
   }));
+  const others = drafts.all().filter((one) => !one.isHeld || !(one.name === name || listed(one.name) || shadowOf(one.name)));
+  show(byId("draft-list"), others.length > 0 && html("h3", {}, "Other drafts in this browser"), others.map((one) =>
+    html("div", { class: "entry", "data-key": one.key }, html("pre", {}, one.text), button("Open this draft", () => {
+      one.take();
+      go("rules", { name: one.name });
+    }))));
 }
 
-/** The text that was last put under this name, with its tag. It is undefined if there is no such rule. */
-async function fetchRule(wanted) {
+/** The text that was last put at this path, with its tag. It is undefined if there is no such rule or shadow. */
+async function fetchRule(path) {
   try {
-    const { text, headers } = await patiently(() => exchange("GET", pathOf(wanted)));
-    const rule = JSON.parse(text);
-    return { base: (rule.preparing ?? rule).text, etag: headers.get("ETag") };
+    const rule = await patiently(() => get(path));
+    return { base: (rule.preparing ?? rule).text, etag: rule.etag };
   } catch (problem) {
     if (problem.status !== 404) throw problem;
   }
+}
+
+/** The list may be older than the editor's own save, so a difference is checked first. */
+async function noteIfOutdated() {
+  const holder = byId("rule-outdated");
+  if (!draft || name === NEW_RULE || listed(name)?.etag === draft.etag) return show(holder);
+  if (holder.hasChildNodes()) return;
+  const [opened, etag] = [name, draft.etag];
+  const theirs = await fetchRule(pathOf(name));
+  if (changing.has(name) || name !== opened || draft?.etag !== etag || theirs?.etag === etag) return;
+  show(holder, html("p", { class: "actions" }, `${name} has been ${theirs ? "changed" : "deleted"} since this text was opened.`,
+    Boolean(theirs) && button("Show it as it is now", () => {
+      drafts.setAside(name);
+      open(name);
+    })));
 }
 
 async function open(wanted) {
   if (wanted !== name) forgetBacktest();
   name = wanted;
   show(byId("rule-conflict"));
+  show(byId("rule-outdated"));
   const known = drafts.get(name) ?? (name === NEW_RULE && { text: template, base: template });
   edit(known || undefined);
   if (known) return;
   try {
-    const rule = (await fetchRule(wanted)) ?? (await get(shadowPath(wanted)).then(({ text }) => ({ base: text }), () => {}));
+    const [rule, shadow] = await Promise.all([fetchRule(pathOf(wanted)), fetchRule(shadowPath(wanted))]);
     if (name !== wanted || draft) return;
-    if (rule) edit({ ...rule, text: rule.base });
+    const base = (rule ?? shadow)?.base;
+    if (base) edit({ text: base, base, etag: rule?.etag, shadowTag: shadow?.etag });
     else showProblem({ detail: `There is no rule named ${wanted}.` });
   } catch (problem) {
     if (name === wanted) showProblem(problem, () => open(wanted));
@@ -120,6 +152,8 @@ function discard() {
 }
 
 function edit(later) {
+  // A conflict's button would send the text that met it.
+  if (later?.text !== draft?.text) show(byId("rule-conflict"));
   draft = later;
   checked = undefined;
   awaited = undefined;
@@ -170,13 +204,13 @@ function showProblem(problem, retry) {
 
 function showActions() {
   const exists = Boolean(draft?.etag);
-  const unsaved = Boolean(draft) && draft.text !== draft.base;
+  const unsaved = isUnsaved(draft);
   noteText(editor.value);
   byId("try-rule").disabled = !checked;
-  byId("shadow-rule").disabled = !checked;
+  byId("shadow-rule").disabled = !checked || changing.has(name);
   byId("try-rule").classList.toggle("primary", !isTried(editor.value));
   byId("save-rule").classList.toggle("primary", isTried(editor.value));
-  byId("save-rule").disabled = !checked || changing;
+  byId("save-rule").disabled = !checked || changing.has(name);
   show(byId("save-rule"), exists && (checked?.rule ?? name) === name ? `Replace ${name}` : "Create rule");
   byId("delete-rule").hidden = !exists;
   byId("discard-draft").hidden = !unsaved;
@@ -184,96 +218,138 @@ function showActions() {
   showList();
 }
 
-/** A change that is held up on its way must undo no later one. Without a tag, it succeeds only if there is no such rule. */
-async function send(method, path, text, etag) {
-  return exchange(method, path, text, undefined, { ...(await newChange()), ...(etag ? { "If-Match": etag } : { "If-None-Match": "*" }) });
-}
-
-async function change(method, target, etag) {
-  if (changing) return;
-  const [opened, text] = [name, method === "PUT" ? editor.value : undefined];
-  const stays = () => name === opened && (text === undefined || text === editor.value);
-  changing = true;
+/**
+ * Makes a change of the rule or shadow at `subject`, if that still has the tag that the user has seen.
+ * Without a tag, it succeeds only if there is none. `onDone` takes the answer and gives the outcome's words,
+ * and `force` is the title of the button that overrules a conflict. A repeat keeps the `identity` of its first try.
+ */
+async function change(request, etag, identity) {
+  const { method, subject, path = subject, text, target, onDone } = request;
+  const opened = name;
+  if (changing.has(opened)) return;
+  const tell = (rule, words, isFailure) => announce(link("rules", { name: rule }, `Rule ${target}`), words, isFailure);
+  changing.add(opened);
   showActions();
   show(byId("rule-conflict"));
   try {
-    const answer = await send(method, pathOf(target), text, etag);
-    if (stays()) onChanged(target, text, JSON.parse(answer.text), answer.headers.get("ETag"));
-    else if (name === opened && target === name) edit({ ...draft, base: text, etag: answer.headers.get("ETag") });
+    identity ??= await newChange();
+    const done = await call(method, path, text, undefined, { ...identity, ...(etag ? { "If-Match": etag } : { "If-None-Match": "*" }) });
+    const wasInSight = isInSight(opened);
+    const words = onDone(done);
+    if (!wasInSight) return tell(target, words);
+    show(byId("rule-outdated"));
+    show(byId("rule-outcome"), words);
+    if (method !== "DELETE" && subject === pathOf(target)) awaited = { ...done, unlisted: 0 };
   } catch (problem) {
-    const fail = (failure) => name === opened && showProblem(failure, () => change(method, target, etag));
-    if (problem.status !== 412) fail(problem);
-    else await fetchRule(target).then((theirs) => name === opened && showConflict(method, target, theirs), fail);
+    if (problem instanceof Error) reportError(problem);
+    const conflict = problem.status === 412 && (await fetchRule(subject).then((theirs) => ({ theirs }), () => false));
+    if (!isInSight(opened)) tell(opened, `${isPassing(problem) ? "This was not confirmed" : "Nothing was changed"}: ${problem.detail}.`, true);
+    else if (conflict) showConflict(request, conflict.theirs, () => change(request, conflict.theirs?.etag));
+    else showProblem(problem, () => change(request, etag, isPassing(problem) ? identity : undefined));
   } finally {
-    changing = false;
+    changing.delete(opened);
     showActions();
+    if (isInSight(opened)) byId("rule-outcome").parentNode.scrollIntoView({ block: "nearest" });
   }
 }
 
-/** Changes a shadow, or puts a text in force that the cluster has already. */
-async function changeVersion(request, onDone) {
-  const opened = name;
-  try {
-    const answer = await send(...request);
-    if (name === opened) onDone(JSON.parse(answer.text));
-  } catch (problem) {
-    if (name === opened) showProblem(problem, isPassing(problem) ? () => changeVersion(request, onDone) : undefined);
-  }
-  byId("rule-outcome").parentNode.scrollIntoView({ block: "nearest" });
+/** The draft of a rule, which the user may have left since a change of it began. */
+const draftOf = (rule) => (rule === name ? draft : drafts.get(rule));
+const setDraft = (rule, later) => (rule === name ? edit(later) : drafts.keep(rule, later));
+
+/** Notes that a text was saved as the target. The editor follows it there, unless the user has typed on or left. */
+function onSaved(opened, target, text, tags) {
+  if (target === opened) return setDraft(opened, { text, base: text, ...draftOf(opened), ...tags });
+  if (draftOf(opened)?.text !== text) return;
+  drafts.drop(opened);
+  if (name !== opened) return;
+  drafts.setAside(target);
+  if (isInSight(opened)) remember("rules", { name: target });
+  name = target;
+  edit({ text, base: text, ...tags });
 }
 
-function putInForce(how, { version, text }, etag) {
-  changeVersion(["POST", address(`${pathOf(name)}/${how}`, { version }), undefined, etag], (done) => {
-    const hasOwnDraft = Boolean(draft) && draft.text !== draft.base;
-    edit({ text: hasOwnDraft ? draft.text : text, base: text, etag: done.etag });
-    awaited = { ...done, unlisted: 0 };
-    show(byId("rule-outcome"), `Version ${done.version} is saved.`);
-  });
+function save() {
+  const [opened, target, text] = [name, checked.rule, editor.value];
+  change({ method: "PUT", subject: pathOf(target), target, text, force: "Replace it with my text", onDone({ version, etag }) {
+    onSaved(opened, target, text, { base: text, etag });
+    return `Version ${version} is saved.`;
+  } }, target === name && draft.etag);
+}
+
+function remove() {
+  const target = name;
+  change({ method: "DELETE", subject: pathOf(target), target, force: "Delete it anyway", onDone(done) {
+    drafts.drop(target);
+    if (isInSight(target)) remember("rules", {});
+    if (name === target) open(NEW_RULE);
+    return `${target} no longer applies from ${dateTime(done.effective_at)}.`;
+  } }, draft.etag);
+}
+
+/** Puts a text in force that the cluster has already. */
+function putInForce(how, { version, text }, tags) {
+  const target = name;
+  const path = address(`${pathOf(target)}/${how}`, { version });
+  change({ method: "POST", subject: pathOf(target), path, target, force: "Replace it anyway", onDone(done) {
+    const own = draftOf(target);
+    setDraft(target, { ...own, text: isUnsaved(own) ? own.text : text, base: text, etag: done.etag, ...tags });
+    return `Version ${done.version} is saved.`;
+  } }, draft?.etag);
 }
 
 function runAsShadow() {
-  const [target, text] = [checked.rule, editor.value];
-  changeVersion(["PUT", shadowPath(target), text, shadowOf(target)?.etag], (done) => {
-    if (target !== name) {
-      drafts.drop(name);
-      name = target;
-      remember("rules", { name });
-      edit({ text: editor.value, base: text });
-    }
-    show(byId("rule-outcome"), `Shadow version ${done.version} is saved.`);
-  });
+  const [opened, target, text] = [name, checked.rule, editor.value];
+  change({ method: "PUT", subject: shadowPath(target), target, text, force: "Replace it with my text", onDone({ version, etag }) {
+    onSaved(opened, target, text, { shadowTag: etag });
+    return `Shadow version ${version} is saved.`;
+  } }, target === name && draft.shadowTag);
+}
+
+/** No history shows a shadow's text, so it stays as a draft. */
+function stop({ text, etag }) {
+  const target = name;
+  change({ method: "DELETE", subject: shadowPath(target), target, force: "Stop it anyway", onDone() {
+    const own = draftOf(target);
+    const rest = { base: own?.etag ? own.base : "", etag: own?.etag };
+    const ownText = own?.etag || isUnsaved(own) ? own.text : text;
+    if (ownText !== text) drafts.add(target, { ...rest, text });
+    setDraft(target, { ...rest, text: ownText });
+    return "The shadow has stopped. Its text is kept as a draft.";
+  } }, etag);
+}
+
+/** The shadow's card follows the cluster, so it may have come to show someone else's text. */
+function promote(shadow) {
+  const proceed = () => putInForce("promote", shadow, { shadowTag: undefined });
+  if (shadow.etag !== draft?.shadowTag) {
+    showConflict({ subject: shadowPath(name), target: name, force: "Promote this text" }, { base: shadow.text }, proceed);
+  } else if (confirm(`Put this shadow in force as ${name}? Its alerts will then reach the connectors.`)) {
+    proceed();
+  }
 }
 
 const VERSION_ACTIONS = {
   onShadows: showList,
-  edit: (text) => (!draft || draft.text === draft.base || confirm("Replace your unsaved draft?")) && edit({ ...draft, text }),
-  promote: (shadow) => confirm(`Put this shadow in force as ${name}? Its alerts will then reach the connectors.`) &&
-    putInForce("promote", shadow, listed(name)?.etag),
-  rollBack: (old, etag) => confirm(`Put the text of version ${old.version} in force again?`) && putInForce("rollback", old, etag),
-  stop: (shadow) => changeVersion(["DELETE", shadowPath(name), undefined, shadow.etag], () => show(byId("rule-outcome"), "The shadow has stopped.")),
+  edit: (text) => (!isUnsaved(draft) || confirm("Replace your unsaved draft?")) && edit({ ...draft, text }),
+  promote,
+  rollBack: (old) => confirm(`Put the text of version ${old.version} in force again?`) && putInForce("rollback", old),
+  stop,
 };
 
-function onChanged(target, text, done, etag) {
-  drafts.drop(name);
-  name = text === undefined ? NEW_RULE : target;
-  remember("rules", { name });
-  if (text === undefined) open(NEW_RULE);
-  else edit({ text, base: text, etag });
-  awaited = text === undefined ? undefined : { ...done, unlisted: 0 };
-  show(byId("rule-outcome"), awaited ? `Version ${done.version} is saved.` : `${target} no longer applies from ${dateTime(done.effective_at)}.`);
-}
-
-function showConflict(method, target, theirs) {
-  const cause = !theirs ? `Someone has deleted ${target} since you opened it.`
-    : target === name ? `Someone has changed ${target} since you opened it. It now reads:`
-    : `There already is a rule named ${target}. It reads:`;
-  const force = method === "DELETE" ? "Delete it anyway" : theirs ? "Replace it with my text" : "Create it again";
+function showConflict({ method, subject, target, force }, theirs, overrule) {
+  const isShadow = subject === shadowPath(target);
+  const what = isShadow ? `the shadow of ${target}` : target;
+  const cause = !theirs ? `Someone has deleted ${what} since you opened it.`
+    : target === name ? `Someone has changed ${what} since you opened it. It now reads:`
+    : `There already is a ${isShadow ? "shadow" : "rule"} named ${target}. It reads:`;
   byId("rule-conflict").replaceChildren(html("div", {},
     html("p", {}, html("b", {}, "Nothing was changed. "), cause),
     Boolean(theirs) && html("pre", {}, theirs.base),
     html("p", { class: "actions" },
-      (method === "PUT" || Boolean(theirs)) && button(force, () => change(method, target, theirs?.etag)),
+      (method !== "DELETE" || Boolean(theirs)) && button(theirs ? force : "Create it again", overrule),
       html("span", { class: "note" }, "Your text is still in the editor."))));
+  byId("rule-conflict").scrollIntoView({ block: "nearest" });
 }
 
 function followPreparation(rule) {

@@ -17,13 +17,14 @@ export const alertPage = {
 
 export function showEvidence(card, offset, shadow) {
   const path = `v1/alerts/${encodeURIComponent(offset)}`;
-  load(card, async () => {
+  load(card, async (isWanted, outdatedIf) => {
     const [{ record: alert, history, window }, rise, { streams }] = await Promise.all([
       get(address(path, { shadow })),
       // An alert can outlive its rule's text.
       get(address(`${path}/rise`, { shadow })).catch((problem) => (isPassing(problem) ? Promise.reject(problem) : undefined)),
       get("v1/streams"),
     ]);
+    outdatedIf(async () => (await get(address(path, { shadow }))).history.at(-1)?.offset !== history.at(-1)?.offset);
     const columns = columnsOf(window?.stream, streams) ?? columnsIn(alert.events);
     const others = columns.filter(({ name }) => name !== window?.column);
     return [heading(alert, window), revisions(alert, history), reasons(alert), details(alert, others, rise, widthOf(card))];
@@ -59,7 +60,7 @@ function revisions(alert, history) {
     alert.unheard.length > 0 && html("p", {}, `This leaves out ${some(alert.unheard)}, which could not be reached.`),
     others.map((other) => html("p", {},
       other.type === "alert" ? "It revises " : other.offset < alert.offset ? "It follows " : "It was later changed by ",
-      link("alert", { offset: other.offset }, `the ${other.type} of ${dateTime(other.raised_at)}`),
+      link("alert", { offset: other.offset, shadow: alert.shadow }, `the ${other.type} of ${dateTime(other.raised_at)}`),
       `, which gives ${percent(other.probability)}${other.unheard.length > 0 ? ` without ${some(other.unheard)}` : ""}.`)));
 }
 

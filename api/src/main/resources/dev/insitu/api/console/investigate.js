@@ -1,10 +1,10 @@
 // One key: its events at all sites, its status under every rule, and its alerts.
 
-import { address, get } from "./api.js";
+import { address, get, patiently } from "./api.js";
 import { button, byId, go, html, link, show, span } from "./dom.js";
 import { columnsOf, eventTable, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
 import { count, dateTime, percent, some } from "./format.js";
-import { fillForm, onSubmit } from "./forms.js";
+import { fillForm, hasStrayMarks, onSubmit, warnOfStrayMarks } from "./forms.js";
 import { load, unload } from "./loading.js";
 import { recordRow } from "./records.js";
 
@@ -13,62 +13,113 @@ const MOST_ALERTS = 10;
 
 const form = byId("key-form");
 const card = byId("key-events");
+const times = [form.elements.since, form.elements.until];
+
+// What the user last typed into each of those. Any other time came with a link, and belongs to that link's key.
+const typed = new Map();
 
 export const investigatePage = {
   name: "investigate",
   title: "Investigate",
   start() {
-    onSubmit(form, (given) => {
-      const chosen = form.elements.column.selectedOptions[0];
-      if (chosen) go("investigate", { stream: chosen.dataset.stream, ...given });
+    onSubmit(form, (given) => go("investigate", { stream: form.elements.column.selectedOptions[0]?.dataset.stream, ...given }));
+    for (const time of times) time.addEventListener("input", () => typed.set(time, time.value));
+    form.elements.value.addEventListener("input", () => {
+      for (const time of times) if (time.value !== typed.get(time)) time.value = "";
     });
   },
   open(params) {
-    const value = params.get("value");
+    const [value, since, until, after] = ["value", "since", "until", "after"].map((name) => params.get(name));
     fillForm(form, params);
+    warnOfStrayMarks(form, "investigate", params, "value");
     byId("key-column").hidden = value === null;
     unload(byId("key-rules"));
     unload(byId("key-alerts"));
     load(card, async (isWanted) => {
-      const key = await chooseKey(params);
+      const keys = await chooseKeys(params, isWanted);
       if (value === null || !isWanted()) return [];
       showAlerts(value);
-      const asked = { column: key.column, value, since: params.get("since"), until: params.get("until") };
-      return investigate(key.stream, asked, params.get("after"), isWanted);
+      const [answers, { streams }] = await Promise.all([lookUp(keys, { value, since, until }, after, isWanted), get("v1/streams")]);
+      if (!isWanted()) return [];
+      const spellings = answers.map(({ found }) => found.key ?? value).filter((key) => key !== value);
+      if (spellings.length > 0) showAlerts(value, spellings);
+      showVerdicts(answers, params);
+      const telling = answers.filter(({ found }) => found.events.length > 0 || found.unheard.length > 0);
+      return (telling.length > 0 ? telling : answers).map((answer) => findings(answer, streams, after));
     });
   },
 };
 
-/** Offers the rules' keys in the form, and gives the one that the address names, by its column or by a rule. */
-async function chooseKey(params) {
+const titleOf = ({ stream, column }) => `${column} of ${stream}`;
+
+/** Offers the rules' keys in the form. Gives those that the address names, by a column or by a rule, or else all. */
+async function chooseKeys(params, isWanted) {
   const { keys } = await get("v1/keys");
   const named = { stream: params.get("stream"), column: params.get("column") };
-  const key = keys.find(({ stream, column, rules }) => rules.includes(params.get("rule")) ||
-    (column === named.column && stream === (named.stream ?? stream))) ?? (named.column ? named : keys[0] ?? named);
-  form.elements.column.replaceChildren(...keys.map((one) =>
-    html("option", { value: one.column, "data-stream": one.stream, selected: one === key && "" }, `${one.column} of ${one.stream}`)));
-  return key;
+  const chosen = keys.filter(({ stream, column, rules }) => rules.includes(params.get("rule")) ||
+    (column === named.column && stream === (named.stream ?? stream)));
+  if (chosen.length === 0 && named.column) chosen.push(named);
+  if (isWanted()) {
+    form.elements.column.replaceChildren(html("option", { value: "" }, "every rule's key"), ...[...new Set([...keys, ...chosen])].map((one) =>
+      html("option", { value: one.column, "data-stream": one.stream, selected: chosen.length === 1 && one === chosen[0] && "" }, titleOf(one))));
+  }
+  return chosen.length > 0 ? chosen : keys;
 }
 
-function showAlerts(key) {
+/** Leaves out a key that can't have this value, as a number can't be a name, unless none can. */
+async function lookUp(keys, question, after, isWanted) {
+  const answers = [];
+  let refusal = { detail: "no rule is in force, and sites can look up only what a rule is partitioned by" };
+  for (const { stream, column } of keys) {
+    if (!isWanted()) break;
+    const asked = { column, ...question };
+    const path = address(`v1/streams/${encodeURIComponent(stream)}/events`, { ...asked, after, limit: PAGE });
+    try {
+      answers.push({ stream, asked, found: await patiently(() => get(path)) });
+    } catch (problem) {
+      if (problem.status !== 400) throw problem;
+      refusal = problem;
+    }
+  }
+  if (answers.length === 0) throw refusal;
+  return answers;
+}
+
+/** The spellings are what rules with a computed key make of this one. */
+function showAlerts(key, spellings = []) {
   show(byId("key-search"), link("search", { key }, "Search all"));
   load(byId("key-alerts"), async () => {
-    const { records } = await get(address("v1/alerts/search", { key, limit: MOST_ALERTS }));
-    return html("ol", { class: "list", "data-empty": "It has no alerts." }, records.map((record) => recordRow(record)));
+    const pages = await Promise.all([...new Set([key, ...spellings])].map((one) =>
+      get(`v1/alerts/search?key=${encodeURIComponent(one)}&limit=${MOST_ALERTS}`)));
+    const byOffset = new Map(pages.flatMap(({ records }) => records).map((record) => [record.offset, record]));
+    const newest = [...byOffset.values()].sort((one, other) => other.offset - one.offset).slice(0, MOST_ALERTS);
+    return html("ol", { class: "list", "data-empty": "It has no alerts." }, newest.map((record) => recordRow(record)));
   });
 }
 
-async function investigate(stream, asked, after, isWanted) {
-  const path = `v1/streams/${encodeURIComponent(stream)}`;
-  const [found, { streams }] = await Promise.all([get(address(`${path}/events`, { ...asked, after, limit: PAGE })), get("v1/streams")]);
+function showVerdicts(answers, params) {
+  const holder = byId("key-rules");
+  if (params.has("after")) return show(holder, html("p", { class: "note" }, "See the newest page."));
+  if (hasStrayMarks(params.get("value")) && answers.every(({ found }) => found.events.length === 0)) {
+    return show(holder, html("p", { class: "note" }, "No event was found under this very spelling, so check it first."));
+  }
+  show(holder,
+    (params.has("since") || params.has("until")) && html("p", { class: "revisions" }, "This is only of the times in the form. ",
+      link("investigate", { ...Object.fromEntries(params), since: null, until: null }, "See how it stands now")),
+    answers.map(({ stream, asked, found }) => [
+      answers.length > 1 && html("h3", {}, `As ${titleOf({ stream, ...asked })}`),
+      found.rules.map((rule) => verdict(rule, asked)),
+    ]));
+}
+
+function findings({ stream, asked, found }, streams, after) {
   const columns = columnsOf(stream, streams) ?? [];
-  const verdicts = found.rules?.map((rule) => verdict(rule, asked)) ?? [html("p", { class: "note" }, "See the newest page.")];
-  if (isWanted()) byId("key-rules").replaceChildren(...verdicts);
   const { events, unheard, next } = found;
   const sites = new Set(events.map((event) => event.site)).size;
   return [
     html("h2", {}, span("key", asked.value),
-      span("note", `${count(events.length, "event")} at ${count(sites, "site")}${next || after ? " on this page" : ""}`)),
+      span("note", `${count(events.length, "event")} at ${count(sites, "site")}${next || after ? " on this page" : ""}`),
+      span("aside", `as ${titleOf({ stream, ...asked })}`)),
     unheard.length > 0 && html("p", { class: "revisions" },
       `${unheard.length > 4 ? count(unheard.length, "site") : some(unheard)} did not answer, so events may be missing.`,
       unheard.length > 4 && span("note", ` ${unheard.join(", ")}`)),

@@ -1,10 +1,11 @@
 // The lists: their entries, which sites have them, and the forms that change them.
 
-import { address, callOnce, get, getStatus, whileSeen } from "./api.js";
+import { address, callOnce, get, getStatus, isPassing, patiently, whileSeen } from "./api.js";
 import { button, go, html, link, show, span, table } from "./dom.js";
 import { amount, dateTime, some } from "./format.js";
 import { onSubmit } from "./forms.js";
 import { load, unload } from "./loading.js";
+import { announce } from "./notices.js";
 
 const PAGE = 50;
 const REFRESH_MS = 1000;
@@ -22,7 +23,7 @@ const form = (id, ...children) => html("form", { id, class: "fields" }, children
 const createForm = form("list-create", field("New list", keyInput("list", { required: "" })), submit("Create"));
 const addForm = form("list-add",
   field("Entry", keyInput("entry", { required: "" })),
-  field("Reason", html("input", { name: "reason", maxlength: 500 })),
+  field("Reason", html("input", { name: "reason" })),
   field("Expires", html("select", { name: "life" }, LIVES.map(([title, value]) => html("option", { value }, title)))),
   submit("Add", "primary"));
 const fileInput = html("input", { type: "file", required: "" });
@@ -49,11 +50,7 @@ export const listsPage = {
       await callOnce("PUT", pathOf(list.trim()), undefined, undefined, { "If-None-Match": "*" });
       go("lists", { list: list.trim() });
     }));
-    onSubmit(addForm, ({ entry, reason, life }) => change(addForm, outcome, async () => {
-      const body = JSON.stringify({ reason, expires_in: life ? Number(life) : undefined });
-      const { version } = await callOnce("PUT", entryPath(entry.trim()), body);
-      return `Version ${version} has ${entry.trim()}.`;
-    }));
+    onSubmit(addForm, (given) => add(shown.get("list"), given));
     onSubmit(fileForm, replace);
     onSubmit(findForm, ({ from }) => go("lists", { list: shown.get("list"), from: from.trim() }));
     whileSeen(REFRESH_MS, () => (main.hidden ? undefined : refresh()), showSilence);
@@ -72,9 +69,30 @@ export const listsPage = {
 };
 
 /** A browser takes a part of an address that is one or two dots for a step between folders. */
-function entryPath(entry) {
+function entryPath(list, entry) {
   if (/^\.\.?$/.test(entry)) throw { detail: "a browser can't name this entry, so use insitu lists" };
-  return pathOf(shown.get("list"), entry);
+  return pathOf(list, entry);
+}
+
+const findEntry = (path) => get(path).catch((problem) => (problem.status === 404 ? null : Promise.reject(problem)));
+
+/** An entry's reason and expiry are replaced only once the user has seen them, at the version given. */
+function add(list, given, seenVersion) {
+  const entry = given.entry.trim();
+  change(addForm, outcome, async () => {
+    const path = entryPath(list, entry);
+    const old = await patiently(() => findEntry(path));
+    if (old && (old.reason || old.expires_at) && old.version !== seenVersion) {
+      const terms = [old.reason && `for “${old.reason}”`, old.expires_at && `until ${dateTime(old.expires_at)}`].filter(Boolean);
+      throw {
+        detail: `${entry} is already on ${list}, ${terms.join(" and ")}`,
+        remedy: button("Replace its reason and expiry", () => add(list, given, old.version)),
+      };
+    }
+    const body = JSON.stringify({ reason: given.reason, expires_in: given.life ? Number(given.life) : undefined });
+    const { version } = await callOnce("PUT", path, body);
+    return `Version ${version} has ${entry}.`;
+  });
 }
 
 function showSilence(problem) {
@@ -107,12 +125,12 @@ function showEntries() {
   load(rows, async (isWanted) => {
     const [page, exact] = await Promise.all([
       get(address(pathOf(list), { after: after ?? from, limit: PAGE })),
-      from && !after && get(pathOf(list, from)).catch((problem) => (problem.status === 404 ? null : Promise.reject(problem))),
+      from && !after && findEntry(pathOf(list, from)),
     ]);
     if (isWanted()) shownVersion = page.version;
     const found = [exact, ...page.entries].filter((one) => one && one.entry.startsWith(from ?? ""));
     return [
-      found.length > 0 ? table(["Entry", "Since", "Expires", "Reason", ""], found.map(cells))
+      found.length > 0 ? table(["Entry", "Since", "Expires", "Reason", ""], found.map((one) => cells(list, one)))
         : html("p", { class: "note" }, from ? `No entry begins with ${from}.` : "There are no entries."),
       html("p", { class: "links" },
         after !== null && link("lists", { list, from }, "First"),
@@ -121,10 +139,10 @@ function showEntries() {
   });
 }
 
-const cells = ({ entry, changed_at, expires_at, reason }) => [
+const cells = (list, { entry, changed_at, expires_at, reason }) => [
   span("key", entry), dateTime(changed_at), expires_at ? dateTime(expires_at) : "", reason ?? "",
-  button("Remove", () => confirm(`Remove ${entry} from ${shown.get("list")}?`) && change(null, outcome, async () => {
-    const { version } = await callOnce("DELETE", entryPath(entry));
+  button("Remove", () => confirm(`Remove ${entry} from ${list}?`) && change(null, outcome, async () => {
+    const { version } = await callOnce("DELETE", entryPath(list, entry));
     return `Version ${version} no longer has ${entry}.`;
   })),
 ];
@@ -142,14 +160,21 @@ function replace() {
 /** Runs a change and shows what it says. The form keeps its text if the change fails. */
 async function change(source, holder, task) {
   const trigger = source?.querySelector("button") ?? {};
+  const list = shown.get("list");
+  const tell = (words, isFailure, remedy = false) => {
+    const line = html("p", { class: isFailure ? "bad" : "note" }, words, remedy && [" ", remedy]);
+    if (shown.get("list") === list && holder.parentNode.checkVisibility()) holder.replaceChildren(line);
+    else announce(link("lists", { list }, holder === outcome ? `List ${list}` : "Lists"), words, isFailure);
+  };
   trigger.disabled = true;
+  show(holder);
   try {
-    const said = await task();
-    source?.reset();
-    show(holder, said !== undefined && html("p", { class: "note" }, said));
+    const said = await task().finally(() => shown.get("list") === list && show(holder));
+    if (holder === createOutcome || shown.get("list") === list) source?.reset();
+    if (said !== undefined) tell(said, false);
   } catch (problem) {
     if (problem instanceof Error) reportError(problem);
-    show(holder, html("p", { class: "bad" }, `That failed: ${problem.detail ?? problem.message}.`));
+    tell(`${isPassing(problem) ? "That was not confirmed" : "That failed"}: ${problem.detail ?? problem.message}.`, true, problem.remedy);
   }
   trigger.disabled = false;
 }

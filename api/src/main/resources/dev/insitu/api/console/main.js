@@ -10,8 +10,10 @@ const viewOf = (page) =>
   byId(`${page.name}-view`) ?? document.body.appendChild(html("main", { id: `${page.name}-view`, hidden: "" }));
 
 let shown;
+let isReloading = false;
 
 function route() {
+  if (isReloading) return;
   const [, name, query] = location.hash.match(/^#?([^?]*)\??(.*)$/s);
   const page = pages.find((known) => known.name === name) ?? pages[0];
   for (const other of pages) viewOf(other).hidden = other !== page;
@@ -66,9 +68,18 @@ byId("sign-in").addEventListener("submit", (event) => {
   signIn();
 });
 
-// A fragment never reaches a server or its logs. It is taken out of the address at once.
-if (location.hash.startsWith("#token=")) {
+/** A fragment never reaches a server or its logs. It is taken out of the address at once. */
+function takeToken() {
+  if (!location.hash.startsWith("#token=")) return false;
   useToken(location.hash.slice("#token=".length));
   history.replaceState(null, "", location.pathname);
+  return true;
 }
+
+// The pages are built for one user's rights, so another token starts them anew.
+addEventListener("hashchange", () => {
+  isReloading ||= takeToken();
+  if (isReloading) location.reload();
+});
+takeToken();
 resume().then(() => (token.get() ? signIn() : askToSignIn()), (problem) => askToSignIn(problem.detail));

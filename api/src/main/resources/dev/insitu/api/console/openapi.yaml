@@ -957,7 +957,7 @@ components:
         key: {type: string}
         status: {enum: [open, fraud, false_alarm]}
         assignee: {type: [string, "null"]}
-        etag: {type: string, description: It changes with the status and the assignee.}
+        etag: {type: string, description: "It changes with the status, the assignee and the number of alerts."}
         opened_at: {type: integer}
         edited_at: {type: integer}
         alerts: {type: integer}
@@ -1104,9 +1104,10 @@ components:
       additionalProperties: true
     Events:
       type: object
-      description: Only a coordinator gives unheard, kept_from and rules.
+      description: Only a coordinator gives key, unheard, kept_from and rules.
       required: [events]
       properties:
+        key: {type: string, description: The value as alerts and cases spell it.}
         events: {type: array, items: {$ref: "#/components/schemas/Event"}}
         next: {type: [integer, string], description: "From a site a number, always. From a coordinator a text, if earlier events follow."}
         unheard: {$ref: "#/components/schemas/Names"}

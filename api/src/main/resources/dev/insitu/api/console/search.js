@@ -5,7 +5,7 @@ import { byId, go, html, link, remember, show, span, svg } from "./dom.js";
 import { showEvidence } from "./evidence.js";
 import { exportAll } from "./export.js";
 import { amount, count, dateTime, duration } from "./format.js";
-import { fillForm, onSubmit, paramsOf } from "./forms.js";
+import { fillForm, onSubmit, paramsOf, readForm, submitEdits, warnOfStrayMarks } from "./forms.js";
 import { load, unload } from "./loading.js";
 import { markRow, recordRow } from "./records.js";
 import { onRules } from "./rules.js";
@@ -22,12 +22,14 @@ export const searchPage = {
   title: "Search",
   start() {
     onSubmit(form, (given) => go("search", given));
-    byId("export").addEventListener("click", () => exportAll("v1/alerts/search", filters, "alerts.csv", byId("export"), byId("export-state")));
+    byId("export").addEventListener("click", () =>
+      submitEdits(form) && exportAll("v1/alerts/search", readForm(form), "alerts.csv", byId("export"), byId("export-state")));
     onRules((rules) => show(byId("rule-names"), rules.map(({ name }) => html("option", { value: name }))));
   },
   open(params) {
     filters = paramsOf(form, params);
     fillForm(form, params);
+    warnOfStrayMarks(form, "search", params, "key");
     show(byId("export-state"));
     load(byId("charts"), () => charts(filters));
     load(byId("found"), () => results(filters, params.get("before"), params.get("alert")));
@@ -54,7 +56,7 @@ async function results(asked, before, chosen) {
 
 async function charts(asked) {
   const counts = await get(address("v1/alerts/counts", asked));
-  if (counts.rules.length === 0) return html("p", { class: "note" }, "No alert matches.");
+  if (counts.rules.length === 0) return html("p", { class: "note" }, "There is nothing to chart. Revisions and gaps are listed, but not counted.");
   const rows = counts.rules.toSorted((one, other) => other.total - one.total).map((rule) => chart(asked, counts, rule));
   const untilMs = counts.since + counts.rules[0].counts.length * counts.period_ms;
   const total = counts.rules.reduce((sum, rule) => sum + rule.total, 0);

@@ -21,7 +21,7 @@ export const shadowOf = (name) => shadows.find((shadow) => shadow.name === name)
 
 export const allShadows = () => shadows;
 
-/** The actions are `onShadows()`, `promote(shadow)`, `stop(shadow)`, `rollBack(version, etag)` and `edit(text)`. */
+/** The actions are `onShadows()`, `promote(shadow)`, `stop(shadow)`, `rollBack(version)` and `edit(text)`. */
 export function startVersions(main, given) {
   actions = given;
   whileSeen(EVERY_MS, async () => {
@@ -78,10 +78,10 @@ async function compare({ name, live_from: since }, rule) {
 
 function showHistory(name, before) {
   load(byId("rule-history"), async () => {
-    const { versions, next, etag } = await get(address(`${pathOf(name)}/history`, { before }))
+    const { versions, next } = await get(address(`${pathOf(name)}/history`, { before }))
       .catch((problem) => (problem.status === 404 ? { versions: [] } : Promise.reject(problem)));
     return [
-      versions.map((version) => versionRow(version, etag)),
+      versions.map(versionRow),
       Boolean(next ?? before) && html("p", { class: "actions" },
         before !== undefined && button("Newest", () => showHistory(name)),
         next !== undefined && button("Older", () => showHistory(name, next))),
@@ -89,7 +89,7 @@ function showHistory(name, before) {
   });
 }
 
-function versionRow(version, etag) {
+function versionRow(version) {
   const times = [
     "live_from" in version && `from ${version.live_from > 0 ? dateTime(version.live_from) : "the start"}`,
     "live_until" in version && `until ${dateTime(version.live_until)}`,
@@ -99,6 +99,6 @@ function versionRow(version, etag) {
       times.filter(Boolean).map((time) => [" ", span("note", time)])),
     html("pre", {}, version.text),
     html("p", { class: "actions" },
-      version.status === "ended" && button("Roll back to this", () => actions.rollBack(version, etag)),
+      version.status === "ended" && button("Roll back to this", () => actions.rollBack(version)),
       button("Copy to the editor", () => actions.edit(version.text))));
 }

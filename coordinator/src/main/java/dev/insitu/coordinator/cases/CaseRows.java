@@ -194,7 +194,13 @@ public final class CaseRows {
             && !old.getAssignee().equals(edit.getAssignee())
             && !old.getAssignee().equals(edit.getAuthor());
     boolean reopens = endsVerdict && edit.getStatus() == CaseStatus.CASE_OPEN;
-    if (command.hasExpectedVersion() && command.getExpectedVersion() != old.getVersion()) {
+    boolean judgesUnseen =
+        edit.hasStatus()
+            && edit.getStatus() != CaseStatus.CASE_OPEN
+            && command.hasExpectedAlerts()
+            && command.getExpectedAlerts() != alertCount(old);
+    if (judgesUnseen
+        || (command.hasExpectedVersion() && command.getExpectedVersion() != old.getVersion())) {
       return Optional.of(ChangeOutcome.CHANGE_OTHER_CASE_VERSION);
     } else if ((endsAssignment || (endsVerdict && !reopens)) && !command.getOverrules()) {
       return Optional.of(ChangeOutcome.CHANGE_WOULD_OVERRULE);

@@ -105,6 +105,16 @@ class CaseHandlerTest {
   }
 
   @Test
+  void anUnseenAlertStopsAVerdictButNoAssignment() {
+    log.apply(alert("each", "+1", 10), alert("each", "+1", 20));
+    apply(edit(1, by("ana").setStatus(CASE_FALSE_ALARM)).setExpectedAlerts(1));
+    apply(edit(1, by("ivo").setAssignee("ivo")).setExpectedAlerts(1));
+    apply(edit(1, by("eva").setStatus(CASE_FRAUD)).setExpectedAlerts(2));
+
+    assertThat(rows().edits(1, 0, 9)).map(CaseEdit::getAuthor).containsExactly("ivo", "eva");
+  }
+
+  @Test
   void aRepeatedCallHasNoEffectEvenAfterLaterOnes() {
     Command open =
         new Command.Envelope(

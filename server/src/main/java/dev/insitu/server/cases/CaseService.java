@@ -202,6 +202,17 @@ public final class CaseService implements CasesApi {
   private Command commandOf(EditCase edit, Caller by) {
     EditCase.Builder dated =
         edit.toBuilder().setEdit(dated(edit.getEdit())).setAudit(audit.recordOf(actOf(edit, by)));
+    if (!state.catalog().level().allows(FeatureLevel.V12)) {
+      // An older coordinator would apply the command without this test, so it is made here.
+      if (edit.hasExpectedAlerts() && !hasMade(edit.getId(), edit.getEdit())) {
+        rows.refusalOf(edit)
+            .ifPresent(
+                refusal -> {
+                  throw explain(edit, refusal);
+                });
+      }
+      dated.clearExpectedAlerts();
+    }
     return new Command.Envelope(CommandBody.newBuilder().setEditCase(dated).build());
   }
 
@@ -255,7 +266,8 @@ public final class CaseService implements CasesApi {
                 now.getAssignee().isEmpty() ? "nobody" : now.getAssignee());
     return switch (refusal) {
       case CHANGE_OTHER_CASE_VERSION ->
-          new Problem(412, "somebody has changed it meanwhile: " + standing);
+          new Problem(
+              412, "somebody has changed it meanwhile, or an alert has joined it: " + standing);
       case CHANGE_WOULD_OVERRULE ->
           Problem.conflict(standing + "; to overrule that, use --force or If-Match");
       case CHANGE_OTHER_OPEN_CASE ->

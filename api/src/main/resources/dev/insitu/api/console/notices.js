@@ -1,0 +1,9 @@
+// Tells the outcome of a change to a user who has left the place where it would show.
+
+import { button, byId, html, span } from "./dom.js";
+
+/** The notice stays on every page until it is dismissed. The subject is a link back to that place. */
+export function announce(subject, outcome, isFailure = false) {
+  const notice = html("p", { class: "card actions" }, subject, span(isFailure ? "bad" : "", outcome), button("Dismiss", () => notice.remove()));
+  byId("notices").append(notice);
+}
