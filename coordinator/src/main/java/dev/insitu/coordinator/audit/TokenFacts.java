@@ -11,6 +11,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.ChangeTokens;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.DeployedTokens;
 import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenFact;
 import java.util.Collection;
@@ -25,9 +26,11 @@ public final class TokenFacts implements StateHandler, ChangeGuard {
   public static final int MOST_TOKENS = 10_000;
 
   private final StateMap<SignedTokenFact> facts;
+  private final StateMap<DeployedTokens> deployed;
 
   public TokenFacts(StateMaps maps) {
     facts = maps.ofRows("tokens", SignedTokenFact.parser());
+    deployed = maps.ofRows("deployed tokens", DeployedTokens.parser());
   }
 
   @Override
@@ -36,6 +39,10 @@ public final class TokenFacts implements StateHandler, ChangeGuard {
     router.on(
         CommandBody.KindCase.CHANGE_TOKENS,
         (batch, body) -> body.getChangeTokens().getFactsList().forEach(fact -> add(batch, fact)));
+    router.on(
+        CommandBody.KindCase.DEPLOYED_TOKENS,
+        (batch, body) ->
+            deployed.put(batch, body.getDeployedTokens().getNode(), body.getDeployedTokens()));
     router.guard(this, CommandBody.KindCase.CHANGE_TOKENS);
   }
 
@@ -110,5 +117,10 @@ public final class TokenFacts implements StateHandler, ChangeGuard {
   /** A live view. */
   public Collection<SignedTokenFact> all() {
     return facts.values();
+  }
+
+  /** What each coordinator has last told of its deployment file. */
+  public Collection<DeployedTokens> deployed() {
+    return deployed.values();
   }
 }

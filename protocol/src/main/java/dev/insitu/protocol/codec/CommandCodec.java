@@ -25,7 +25,10 @@ public final class CommandCodec {
           80,
           Command.Envelope.class,
           (out, envelope) -> {
-            out.needs(envelope.body().hasClientChange() ? FeatureLevel.V12 : FeatureLevel.V9);
+            out.needs(
+                envelope.body().hasClientChange() || envelope.body().hasDeployedTokens()
+                    ? FeatureLevel.V12
+                    : FeatureLevel.V9);
             out.writeBytes(envelope.body().toByteArray());
           },
           CommandCodec::readEnvelope);

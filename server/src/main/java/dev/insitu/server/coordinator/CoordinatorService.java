@@ -182,6 +182,7 @@ final class CoordinatorService implements CoordinatorApi {
   void poll(boolean caughtUp) {
     if (caughtUp) {
       ruleChanges.note(logService.state().ruleSet());
+      tokens.poll();
     }
     overviews.poll(runtime.nowMs());
   }

@@ -12,16 +12,17 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Right;
 import dev.insitu.host.config.Tokens;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.ChangeTokens;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.DeployedTokens;
 import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenFact;
 import dev.insitu.server.change.Change;
 import dev.insitu.server.change.ChangeService;
 import dev.insitu.server.runtime.NodeRuntime;
-import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
@@ -30,16 +31,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Adds and revokes tokens through the coordinators' log. Safe for concurrent use. */
 public final class TokenService implements TokensApi {
   /** Lets reachable nodes hear of a change before it is answered. */
   private static final long NOTICE_MS = 1_000;
 
+  private static final long TELL_AGAIN_MS = 2_000;
+
   private final NodeRuntime runtime;
   private final Identities identities;
   private final AlertLogStateMachine state;
   private final ChangeService changes;
+  private final DeployedTokens ownFile;
+  private long nextTellingMs = Long.MIN_VALUE;
 
   public TokenService(NodeRuntime runtime, AlertLogStateMachine state, ChangeService changes) {
     this.runtime = runtime;
@@ -47,6 +53,29 @@ public final class TokenService implements TokensApi {
     this.changes = changes;
     identities = runtime.identities();
     identities.follow(state.tokens()::all);
+    DeployedTokens.Builder file = DeployedTokens.newBuilder().setNode(runtime.config().name());
+    for (Tokens.Grant grant : runtime.config().tokens().all()) {
+      file.addTokensBuilder()
+          .setDigest(HexFormat.of().formatHex(grant.digest()))
+          .setUser(grant.user())
+          .setRole(grant.right().word())
+          .setSite(grant.site());
+    }
+    ownFile = file.build();
+  }
+
+  /** Tells the log of this node's deployment file. Call it often on one thread, once caught up. */
+  public void poll() {
+    if (runtime.monotonicMs() < nextTellingMs
+        || !state.catalog().level().allows(FeatureLevel.V12)) {
+      return;
+    }
+    nextTellingMs = runtime.monotonicMs() + TELL_AGAIN_MS;
+    if (!state.tokens().deployed().contains(ownFile)) {
+      Command note =
+          new Command.Envelope(CommandBody.newBuilder().setDeployedTokens(ownFile).build());
+      var unused = runtime.log().append(CommandCodec.encode(List.of(note)));
+    }
   }
 
   @Override
@@ -62,35 +91,26 @@ public final class TokenService implements TokensApi {
   }
 
   private List<Listed> list(TokenBook book) {
-    List<Listed> all = new ArrayList<>();
-    for (Tokens.Grant grant : runtime.config().tokens().all()) {
-      String digest = HexFormat.of().formatHex(grant.digest());
-      all.add(
-          new Listed(
-              digest,
-              grant.user(),
-              grant.right().word(),
-              grant.site(),
-              Optional.empty(),
-              revokedMs(book, digest)));
-    }
-    book.added().stream()
-        .sorted(Comparator.comparing(TokenFact::getUser).thenComparingLong(TokenFact::getAtMs))
-        .map(
-            fact ->
-                new Listed(
-                    fact.getDigest(),
-                    fact.getUser(),
-                    fact.getRole(),
-                    fact.getSite(),
-                    Optional.of(fact.getAtMs()),
-                    revokedMs(book, fact.getDigest())))
-        .forEach(all::add);
-    return all;
+    Stream<Listed> deployed =
+        Stream.concat(Stream.of(ownFile), state.tokens().deployed().stream())
+            .flatMap(file -> file.getTokensList().stream())
+            .distinct()
+            .map(fact -> listed(fact, Optional.empty(), book));
+    Stream<Listed> named =
+        book.added().stream()
+            .sorted(Comparator.comparing(TokenFact::getUser).thenComparingLong(TokenFact::getAtMs))
+            .map(fact -> listed(fact, Optional.of(fact.getAtMs()), book));
+    return Stream.concat(deployed, named).toList();
   }
 
-  private static Optional<Long> revokedMs(TokenBook book, String digest) {
-    return book.revocationOf(digest).map(TokenFact::getAtMs);
+  private static Listed listed(TokenFact fact, Optional<Long> addedMs, TokenBook book) {
+    return new Listed(
+        fact.getDigest(),
+        fact.getUser(),
+        fact.getRole(),
+        fact.getSite(),
+        addedMs,
+        book.revocationOf(fact.getDigest()).map(TokenFact::getAtMs));
   }
 
   @Override
@@ -157,7 +177,7 @@ public final class TokenService implements TokensApi {
                   ChangeTokens.newBuilder()
                       .setName(name)
                       .setRevokes(true)
-                      .addAllAdministrators(digestsOf(before, TokenService::administers));
+                      .addAllAdministrators(digestsOf(before, this::administers));
               ending.forEach(
                   digest ->
                       change.addFacts(
@@ -180,8 +200,12 @@ public final class TokenService implements TokensApi {
     return tokens.stream().filter(wanted).map(Listed::digest).distinct().toList();
   }
 
-  private static boolean administers(Listed token) {
+  /** One that is only in another coordinator's file does not count, as that node may be gone. */
+  private boolean administers(Listed token) {
     return token.revokedMs().isEmpty()
+        && (token.addedMs().isPresent()
+            || ownFile.getTokensList().stream()
+                .anyMatch(it -> it.getDigest().equals(token.digest())))
         && token.site().isEmpty()
         && token.role().equals(Right.ADMINISTER.word());
   }
