@@ -18,6 +18,8 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
+import java.util.stream.IntStream;
 import no.nav.security.mock.oauth2.MockOAuth2Server;
 import no.nav.security.mock.oauth2.OAuth2Config;
 
@@ -57,6 +59,12 @@ final class SignInTour implements AutoCloseable {
             "{\"user\":\"iva@example.com\",\"rights\":[\"metrics\",\"read\",\"cases\",\"rules\"]}");
     assertThatThrownBy(() -> new Nodes(List.of(url), good, null).get("/v1/tokens"))
         .hasMessageContaining("administer");
+
+    List<String> groups = new ArrayList<>(List.of("fraud"));
+    IntStream.range(0, 400).forEach(i -> groups.add(new UUID(0, i).toString()));
+    String large =
+        token(ISSUER, "insitu", Map.of("email", "iva@example.com", "groups", groups), 3600);
+    assertThat(new Caller(large, List.of(url)).get("/v1/me")).contains("iva@example.com");
 
     String[] parts = good.split("\\.", -1);
     String wider =

@@ -36,6 +36,7 @@ final class Exchange {
   private final Client client;
   private Router.@Nullable Match match;
   private @Nullable Problem refusal;
+  private String label = "none";
 
   /** Null unless the body is being kept. */
   private @Nullable ByteBuf body;
@@ -50,7 +51,9 @@ final class Exchange {
     this.server = server;
     this.arrival = server.clock.read();
     try {
-      match = server.router.route(head);
+      match =
+          server.router.route(
+              head, address, route -> label = route.method() + " " + route.pattern());
     } catch (Problem problem) {
       refusal = problem;
     }
@@ -208,7 +211,7 @@ final class Exchange {
   private <T> CompletableFuture<T> ifStillAdmitted(Router.Match match, CompletableFuture<T> step) {
     return step.thenApply(
         result -> {
-          server.router.admit(match.route(), head);
+          server.router.admit(match.route(), head, client.address());
           return result;
         });
   }
@@ -218,7 +221,7 @@ final class Exchange {
     server.readsInProgress -= isRead() ? 1 : 0;
     // The label is the route's pattern, which unlike the path holds no key.
     server.metrics.count(
-        label(),
+        label,
         reply instanceof Reply.Whole whole ? whole.status() : 200,
         server.clock.read().monotonicMs() - arrival.monotonicMs());
   }
@@ -228,10 +231,6 @@ final class Exchange {
         && refusal == null
         && (match.route().access() == Route.Access.READ
             || match.route().access() == Route.Access.METRICS);
-  }
-
-  private String label() {
-    return match == null ? "none" : match.route().method() + " " + match.route().pattern();
   }
 
   private boolean fits(long bytes) {
@@ -256,7 +255,7 @@ final class Exchange {
     if (cause instanceof Problem problem) {
       return problem.reply();
     }
-    LOG.error("A request to {} met a bug", label(), cause);
+    LOG.error("A request to {} met a bug", label, cause);
     return new Problem(500, "this node met a bug; its log has the details").reply();
   }
 }

@@ -95,7 +95,7 @@ public final class HttpServer implements AutoCloseable {
     if (tls != null) {
       channel.pipeline().addLast(tls.get().newHandler(channel.alloc()));
     }
-    RequestDecoder decoder = new RequestDecoder();
+    RequestDecoder decoder = new RequestDecoder(state.router.mostHeaderBytes());
     channel
         .pipeline()
         .addLast(decoder, new HttpResponseEncoder(), new HttpConnection(state, decoder));

@@ -29,10 +29,11 @@ final class RequestDecoder extends HttpRequestDecoder {
   private ChannelHandlerContext context;
   private boolean paused;
 
-  RequestDecoder() {
+  RequestDecoder(int mostHeaderBytes) {
     super(
         new HttpDecoderConfig()
             .setMaxInitialLineLength(REQUEST_LINE_BYTES)
+            .setMaxHeaderSize(mostHeaderBytes)
             .setMaxChunkSize(CHUNK_BYTES)
             .setHeadersFactory(new FewHeaders())
             .setTrailersFactory(new FewHeaders()));

@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
 /** Finds a request's route and checks its token, before any of its body is kept. */
@@ -41,12 +42,16 @@ final class Router {
     this.tokens = tokens;
   }
 
+  int mostHeaderBytes() {
+    return tokens.mostHeaderBytes();
+  }
+
   List<Route> routes() {
     return routes;
   }
 
-  /** The request's route, or else a {@link Problem}. */
-  Match route(HttpRequest head) {
+  /** The request's route, or else a {@link Problem}. The listener hears of it before any check. */
+  Match route(HttpRequest head, String address, Consumer<Route> onFound) {
     String target = ORIGIN.matcher(head.uri()).replaceFirst("");
     List<String> segments;
     Map<String, List<String>> query;
@@ -65,7 +70,8 @@ final class Router {
     for (Route route : routes) {
       Optional<List<String>> arguments = route.match(segments);
       if (arguments.isPresent() && route.method().equals(head.method().name())) {
-        Caller caller = admit(route, head);
+        onFound.accept(route);
+        Caller caller = admit(route, head, address);
         route.checkQuery(query);
         checkEncoding(head, route);
         String token = route.access() == Route.Access.ANYONE ? "" : tokenOf(head);
@@ -73,7 +79,7 @@ final class Router {
       }
       arguments.ifPresent(unused -> otherMethods.add(route.method()));
     }
-    callerOf(head);
+    callerOf(head, address);
     if (otherMethods.isEmpty()) {
       throw Problem.notFound("this node has no such path; " + ROLES);
     }
@@ -110,11 +116,11 @@ final class Router {
   }
 
   /** Refuses a request whose token may not call this route now. */
-  Caller admit(Route route, HttpRequest head) {
+  Caller admit(Route route, HttpRequest head, String address) {
     return switch (route.access()) {
       case ANYONE -> Caller.NOBODY;
-      case ANY_TOKEN -> callerOf(head);
-      default -> require(Right.valueOf(route.access().name()), callerOf(head));
+      case ANY_TOKEN -> callerOf(head, address);
+      default -> require(Right.valueOf(route.access().name()), callerOf(head, address));
     };
   }
 
@@ -135,9 +141,9 @@ final class Router {
     return bearer ? header.substring(SCHEME.length()).strip() : "";
   }
 
-  private Caller callerOf(HttpRequest head) {
+  private Caller callerOf(HttpRequest head, String address) {
     String token = tokenOf(head);
-    Optional<Caller> caller = token.isEmpty() ? Optional.empty() : tokens.identify(token);
+    Optional<Caller> caller = token.isEmpty() ? Optional.empty() : tokens.identify(token, address);
     if (caller.isEmpty()) {
       throw Problem.unauthorized(
           "send one of the cluster's tokens as 'Authorization: Bearer TOKEN'");

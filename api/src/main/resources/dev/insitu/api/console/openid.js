@@ -56,6 +56,15 @@ export function useToken(text) {
 
 const refusal = (answer) => ({ detail: `The provider refused the sign-in: ${answer.error_description ?? answer.error}.` });
 
+/** An opaque token has none. */
+function claimsOf(jwt) {
+  try {
+    return JSON.parse(atob(jwt.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+  } catch {
+    return {};
+  }
+}
+
 async function renew() {
   const refresh = sessionStorage.getItem("refresh");
   if (!refresh) return;
@@ -74,9 +83,12 @@ async function redeem(grant) {
   })
     .then((response) => response.json())
     .catch(() => Promise.reject({ status: 0, detail: `The provider does not answer, or does not allow the origin ${location.origin}.` }));
-  if (!answer.id_token) throw refusal({ error: "it gave no ID token", ...answer });
-  token.set(answer.id_token);
+  // A renewal may lack an ID token. Coordinators take any JWT for this client.
+  const isForUs = [claimsOf(answer.access_token).aud].flat().includes(provider.client_id);
+  const bearer = answer.id_token ?? (grant.refresh_token && isForUs && answer.access_token);
+  if (!bearer) throw refusal({ error: "it gave no ID token", ...answer });
+  token.set(bearer);
   if (answer.refresh_token) sessionStorage.setItem("refresh", answer.refresh_token);
-  const { iat, exp } = JSON.parse(atob(answer.id_token.split(".")[1].replaceAll("-", "+").replaceAll("_", "/")));
+  const { iat, exp } = claimsOf(bearer);
   setTimeout(renew, Math.max(RETRY_MS, Math.min(3600, (exp - iat) / 2 || 0) * 1000));
 }

@@ -1,6 +1,8 @@
 package dev.insitu.cli.client;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.nimbusds.jwt.JWT;
+import com.nimbusds.jwt.SignedJWT;
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
 import com.nimbusds.oauth2.sdk.GeneralException;
 import com.nimbusds.oauth2.sdk.RefreshTokenGrant;
@@ -16,8 +18,10 @@ import dev.insitu.host.Folders;
 import dev.insitu.host.config.Secrets;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.text.ParseException;
 import java.util.Collections;
 import java.util.List;
@@ -38,7 +42,11 @@ final class Session {
       String clientId,
       String idToken,
       long expiresMs,
-      String refreshToken) {}
+      String refreshToken) {
+    boolean hasExpired() {
+      return System.currentTimeMillis() >= expiresMs;
+    }
+  }
 
   private final Path file;
 
@@ -94,16 +102,33 @@ final class Session {
   }
 
   /** The file is read each time, since another command may have renewed it. */
-  synchronized String token() throws IOException {
+  String token() throws IOException {
     Saved saved = read();
-    if (System.currentTimeMillis() >= saved.expiresMs()) {
-      if (saved.refreshToken().isEmpty()) {
-        throw new IllegalArgumentException("the sign-in has expired; run 'insitu login' again");
+    return saved.hasExpired() ? renewed().idToken() : saved.idToken();
+  }
+
+  /**
+   * One command renews at a time, since a provider ends a session whose refresh token is reused.
+   */
+  private Saved renewed() throws IOException {
+    synchronized (Session.class) {
+      try (FileChannel lock =
+          FileChannel.open(
+              Path.of(file.getParent() + ".lock"),
+              StandardOpenOption.CREATE,
+              StandardOpenOption.WRITE)) {
+        lock.lock();
+        Saved saved = read();
+        if (!saved.hasExpired()) {
+          return saved;
+        } else if (saved.refreshToken().isEmpty()) {
+          throw new IllegalArgumentException("the sign-in has expired; run 'insitu login' again");
+        }
+        saved = redeem(saved, new RefreshTokenGrant(new RefreshToken(saved.refreshToken())));
+        write(saved);
+        return saved;
       }
-      saved = redeem(saved, new RefreshTokenGrant(new RefreshToken(saved.refreshToken())));
-      write(saved);
     }
-    return saved.idToken();
   }
 
   private static Saved redeem(Saved before, AuthorizationGrant grant) throws IOException {
@@ -121,21 +146,46 @@ final class Session {
                 .formatted(response.toErrorResponse().toJSONObject()));
       }
       OIDCTokens tokens = response.toSuccessResponse().getTokens().toOIDCTokens();
-      if (tokens.getIDToken() == null) {
+      if (tokens.getIDToken() == null && before.idToken().isEmpty()) {
         throw new IOException("the provider gave no ID token; the scope must include openid");
+      }
+      JWT bearer =
+          tokens.getIDToken() != null
+              ? tokens.getIDToken()
+              : accessTokenFor(before.clientId(), tokens);
+      if (bearer.getJWTClaimsSet().getExpirationTime() == null) {
+        throw new IOException("the provider's token has no claim 'exp'");
       }
       return new Saved(
           before.urls(),
           before.tokenEndpoint(),
           before.clientId(),
-          tokens.getIDTokenString(),
-          tokens.getIDToken().getJWTClaimsSet().getExpirationTime().toInstant().toEpochMilli(),
+          bearer.getParsedString(),
+          bearer.getJWTClaimsSet().getExpirationTime().toInstant().toEpochMilli(),
           tokens.getRefreshToken() == null
               ? before.refreshToken()
               : tokens.getRefreshToken().getValue());
     } catch (GeneralException | ParseException malformed) {
       throw new IOException(
           "the provider's answer can't be read: " + malformed.getMessage(), malformed);
+    }
+  }
+
+  /**
+   * A renewal may lack an ID token (OpenID Connect Core, 12.2). Coordinators take any JWT for this
+   * client.
+   */
+  private static JWT accessTokenFor(String clientId, OIDCTokens tokens) {
+    String advice =
+        "the provider renews a sign-in without a token for this client; run 'insitu login' again";
+    try {
+      JWT access = SignedJWT.parse(tokens.getAccessToken().getValue());
+      if (!access.getJWTClaimsSet().getAudience().contains(clientId)) {
+        throw new IllegalArgumentException(advice);
+      }
+      return access;
+    } catch (ParseException opaque) {
+      throw new IllegalArgumentException(advice, opaque);
     }
   }
 

@@ -165,7 +165,17 @@ public final class Identities implements Authenticator, AutoCloseable {
   }
 
   @Override
+  public int mostHeaderBytes() {
+    return openId.isPresent() ? OpenIdVerifier.MOST_HEADER_BYTES : deployed.mostHeaderBytes();
+  }
+
+  @Override
   public Optional<Caller> identify(String token) {
+    return identify(token, "");
+  }
+
+  @Override
+  public Optional<Caller> identify(String token, String address) {
     if (hindrance().isPresent()) {
       throw Problem.unavailable(CATCHING_UP);
     }
@@ -188,7 +198,7 @@ public final class Identities implements Authenticator, AutoCloseable {
                         role ->
                             new Caller(fact.getUser(), Tokens.idOf(digest), role.withImplied())))
         .or(() -> deployed.identify(token))
-        .or(() -> openId.flatMap(verifier -> verifier.identify(token)));
+        .or(() -> openId.flatMap(verifier -> verifier.identify(token, address)));
   }
 
   TokenBook book() {

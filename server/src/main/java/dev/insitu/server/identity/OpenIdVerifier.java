@@ -32,7 +32,6 @@ import java.time.Instant;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,6 +39,7 @@ import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -48,7 +48,10 @@ import org.slf4j.LoggerFactory;
  * the background, so no request waits for it, and its outage ends no session. Safe for concurrent
  * use.
  */
-final class OpenIdVerifier implements Authenticator, AutoCloseable {
+final class OpenIdVerifier implements AutoCloseable {
+  /** A token lists its user's groups. This is room for some 500 ids. */
+  static final int MOST_HEADER_BYTES = 32 << 10;
+
   private static final Logger LOG = LoggerFactory.getLogger(OpenIdVerifier.class);
 
   private static final int TIMEOUT_MS = 5_000;
@@ -65,6 +68,9 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
    */
   private static final int MOST_CHECKS_A_ROUND = 200;
 
+  /** So one address can waste only a part of those. */
+  private static final int MOST_FAILURES_OF_AN_ADDRESS = 50;
+
   private record Provider(TokensApi.SignIn signIn, JWKSet keys, long fetchedNanos) {
     boolean isOlderThan(Duration age) {
       return System.nanoTime() - fetchedNanos > age.toNanos();
@@ -77,7 +83,12 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("openid", true));
   private final Map<String, Session> sessions = new HashMap<>();
+
+  // These three are of the present round. A token that is sent again and again is checked once.
+  private final Map<String, Problem> refusals = new HashMap<>();
+  private final Map<String, Integer> failuresByAddress = new HashMap<>();
   private int checks;
+
   private volatile Optional<Provider> provider = Optional.empty();
   private volatile boolean lacksKey;
   private volatile String trouble = "";
@@ -93,6 +104,8 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
   private void refresh() {
     synchronized (this) {
       checks = 0;
+      refusals.clear();
+      failuresByAddress.clear();
     }
     if (!lacksKey && provider.filter(it -> !it.isOlderThan(KEYS_LIFE)).isPresent()) {
       return;
@@ -130,6 +143,7 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
   private synchronized void adopt(Provider latest) {
     provider = Optional.of(latest);
     sessions.clear();
+    refusals.clear();
     lacksKey = false;
     trouble = "";
   }
@@ -143,13 +157,17 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
         "this coordinator waits for the keys of the provider of OpenID Connect; if that lasts, its log says why");
   }
 
-  @Override
-  public synchronized Optional<Caller> identify(String token) {
+  /** See {@link Authenticator#identify(String, String)}. */
+  synchronized Optional<Caller> identify(String token, String address) {
     String digest = Tokens.hexDigestOf(token);
+    Problem refusal = refusals.get(digest);
+    if (refusal != null) {
+      throw refusal;
+    }
     Session session = sessions.get(digest);
     if (session == null || Instant.now().isAfter(session.expiry())) {
       try {
-        session = verify(SignedJWT.parse(token));
+        session = verify(SignedJWT.parse(token), digest, address);
       } catch (ParseException notOfAnyProvider) {
         return Optional.empty();
       }
@@ -161,15 +179,29 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
     return Optional.of(session.caller());
   }
 
-  private Session verify(SignedJWT token) {
+  private Session verify(SignedJWT token, String digest, String address) throws ParseException {
+    // The claims come first, so that an expired token costs no check of its signature.
+    Instant expiry = checkTerms(token.getJWTClaimsSet());
     Provider known = provider.orElseThrow(OpenIdVerifier::awaitingProvider);
     String key = token.getHeader().getKeyID();
     if (key != null && known.keys().getKeyByKeyId(key) == null && known.isOlderThan(KEYS_YOUTH)) {
       lacksKey = true;
       throw awaitingProvider();
-    } else if (checks++ >= MOST_CHECKS_A_ROUND) {
+    } else if (failuresByAddress.getOrDefault(address, 0) >= MOST_FAILURES_OF_AN_ADDRESS
+        || checks++ >= MOST_CHECKS_A_ROUND) {
       throw Problem.overloaded("too many are signing in at once");
     }
+    try {
+      checkSignature(token, known);
+      return new Session(callerOf(token.getJWTClaimsSet()), expiry);
+    } catch (Problem refusal) {
+      refusals.put(digest, refusal);
+      failuresByAddress.merge(address, 1, Integer::sum);
+      throw refusal;
+    }
+  }
+
+  private static void checkSignature(SignedJWT token, Provider known) {
     DefaultJWTProcessor<SecurityContext> processor = new DefaultJWTProcessor<>();
     processor.setJWSTypeVerifier(
         new DefaultJOSEObjectTypeVerifier<>(
@@ -177,20 +209,37 @@ final class OpenIdVerifier implements Authenticator, AutoCloseable {
     processor.setJWSKeySelector(
         new JWSVerificationKeySelector<>(
             JWSAlgorithm.Family.SIGNATURE, new ImmutableJWKSet<>(known.keys())));
+    try {
+      processor.process(token, null);
+    } catch (BadJOSEException | JOSEException refused) {
+      throw invalid(refused.getMessage());
+    }
+  }
+
+  private static Problem invalid(@Nullable String reason) {
+    return Problem.unauthorized("the sign-in is not valid: " + reason);
+  }
+
+  /** Returns when the token stops being good. */
+  private Instant checkTerms(JWTClaimsSet claims) {
     DefaultJWTClaimsVerifier<SecurityContext> terms =
         new DefaultJWTClaimsVerifier<>(
             settings.clientId(),
             new JWTClaimsSet.Builder().issuer(settings.issuer()).build(),
-            new HashSet<>(List.of("exp", settings.userClaim())));
-    processor.setJWTClaimsSetVerifier(terms);
+            null);
     try {
-      JWTClaimsSet claims = processor.process(token, null);
-      return new Session(
-          callerOf(claims),
-          claims.getExpirationTime().toInstant().plusSeconds(terms.getMaxClockSkew()));
-    } catch (BadJOSEException | JOSEException refused) {
-      throw Problem.unauthorized("the sign-in is not valid: " + refused.getMessage());
+      terms.verify(claims, null);
+    } catch (BadJOSEException refused) {
+      throw invalid(refused.getMessage());
     }
+    // The library would take a required claim whose value is null.
+    Object user = claims.getClaim(settings.userClaim());
+    if (claims.getExpirationTime() == null) {
+      throw invalid("it has no claim 'exp'");
+    } else if (!(user instanceof Number || (user instanceof String name && !name.isBlank()))) {
+      throw invalid("its claim '" + settings.userClaim() + "' names no user");
+    }
+    return claims.getExpirationTime().toInstant().plusSeconds(terms.getMaxClockSkew());
   }
 
   private Caller callerOf(JWTClaimsSet claims) {
