@@ -2,6 +2,8 @@ package dev.insitu.transport;
 
 import dev.insitu.host.Reloaded;
 import dev.insitu.host.config.Authority;
+import dev.insitu.host.config.HttpsFiles;
+import dev.insitu.host.config.PrivateKeys;
 import dev.insitu.host.config.TlsFiles;
 import java.io.IOException;
 import java.io.InputStream;
@@ -48,7 +50,7 @@ public final class CertificateCheck {
         loader,
         () -> {
           CertificateCheck later = new CertificateCheck(LinkSecurity.nameIn(first), files);
-          Optional<String> fault = later.mismatch.or(() -> later.invalidity(Instant.now()));
+          Optional<String> fault = later.mismatch.or(() -> invalidity(later.own, Instant.now()));
           if (fault.isPresent()
               || LinkSecurity.dateOf(later.own).isBefore(LinkSecurity.dateOf(first))) {
             throw new IOException("the new one " + fault.orElse("is older"));
@@ -57,14 +59,26 @@ public final class CertificateCheck {
         });
   }
 
-  /** Throws unless the key is that of the certificate. */
-  public static void requirePair(Path certificate, Path key) throws IOException {
-    try {
-      if (!Authority.arePair(LinkSecurity.readKey(key), read(certificate).get(0).getPublicKey())) {
-        throw new IOException(key + " is not the key of " + certificate);
-      }
-    } catch (GeneralSecurityException unreadable) {
-      throw new IOException(key + " holds no key: " + unreadable.getMessage(), unreadable);
+  /**
+   * Follows a node's files for HTTPS, but takes up none that clients would refuse for their dates.
+   */
+  public static <T> Reloaded<T> follow(HttpsFiles files, Reloaded.Loader<T> loader)
+      throws IOException {
+    return new Reloaded<>(
+        List.of(files.certificate(), files.key()),
+        loader,
+        () -> {
+          Optional<String> fault = invalidity(read(files.certificate()).get(0), Instant.now());
+          if (fault.isPresent()) {
+            throw new IOException("the new one " + fault.get());
+          }
+          requirePair(files.certificate(), files.key());
+        });
+  }
+
+  private static void requirePair(Path certificate, Path key) throws IOException {
+    if (!Authority.arePair(PrivateKeys.read(key), read(certificate).get(0).getPublicKey())) {
+      throw new IOException(key + " is not the key of " + certificate);
     }
   }
 
@@ -75,7 +89,7 @@ public final class CertificateCheck {
   /** What is wrong with the certificate, by this machine's wall clock, and what to do. */
   public Optional<String> problem(Instant now) {
     return mismatch
-        .or(() -> invalidity(now))
+        .or(() -> invalidity(own, now))
         .map(
             reason ->
                 ("the certificate %s %s, so other nodes refuse new connections;"
@@ -83,10 +97,11 @@ public final class CertificateCheck {
                     .formatted(files.certificate(), reason));
   }
 
-  private Optional<String> invalidity(Instant now) {
-    Instant start = own.getNotBefore().toInstant();
-    if (now.isAfter(expiry())) {
-      return Optional.of("expired at " + expiry() + " (or this machine's clock is wrong)");
+  static Optional<String> invalidity(X509Certificate certificate, Instant now) {
+    Instant start = certificate.getNotBefore().toInstant();
+    Instant end = certificate.getNotAfter().toInstant();
+    if (now.isAfter(end)) {
+      return Optional.of("expired at " + end + " (or this machine's clock is wrong)");
     }
     return now.isBefore(start)
         ? Optional.of("is not valid until " + start + " (or this machine's clock is wrong)")
@@ -102,7 +117,7 @@ public final class CertificateCheck {
     }
   }
 
-  private static List<X509Certificate> read(Path file) throws IOException {
+  static List<X509Certificate> read(Path file) throws IOException {
     try (InputStream pem = Files.newInputStream(file)) {
       List<X509Certificate> certificates =
           CertificateFactory.getInstance("X.509").generateCertificates(pem).stream()

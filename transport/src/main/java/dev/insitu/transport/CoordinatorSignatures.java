@@ -1,8 +1,10 @@
 package dev.insitu.transport;
 
+import dev.insitu.host.config.PrivateKeys;
 import dev.insitu.host.config.TlsFiles;
 import dev.insitu.protocol.cluster.Topology;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
@@ -11,40 +13,43 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Signs with the key that a coordinator has for its links. A signature comes with the signer's
- * certificate, so it can be checked after that machine has been replaced, and whatever the date is
- * by then.
+ * chain of certificates, so it can be checked after that machine has been replaced, and whatever
+ * the date is by then.
  */
 public final class CoordinatorSignatures {
 
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorSignatures.class);
 
+  private static final int LONGEST_CHAIN = 6;
+
   private final long authority;
   private final PrivateKey key;
   private final X509Certificate certificate;
+  private final List<X509Certificate> chain;
   private final List<X509Certificate> authorities;
   private final Supplier<Topology> topology;
 
   public CoordinatorSignatures(TlsFiles files, Supplier<Topology> topology) throws IOException {
     this.topology = topology;
     try {
-      key = LinkSecurity.readKey(files.key());
-      certificate = LinkSecurity.readCertificates(files.certificate())[0];
+      key = PrivateKeys.read(files.key());
+      chain = List.of(LinkSecurity.readCertificates(files.certificate()));
+      certificate = chain.get(0);
       authorities = List.of(LinkSecurity.readCertificates(files.authority()));
     } catch (GeneralSecurityException unusable) {
       throw new IOException("can't sign with the key " + files.key(), unusable);
     }
     CRC32C checksum = new CRC32C();
-    authorities.stream()
-        .filter(candidate -> hasIssued(candidate, certificate))
-        .findFirst()
-        .ifPresent(issuer -> checksum.update(issuer.getPublicKey().getEncoded()));
+    authorityOf(chain).ifPresent(issuer -> checksum.update(issuer.getPublicKey().getEncoded()));
     authority = checksum.getValue() + 1;
   }
 
@@ -59,7 +64,11 @@ public final class CoordinatorSignatures {
       signature.initSign(key);
       signature.update(content);
       Base64.Encoder base64 = Base64.getEncoder();
-      return base64.encodeToString(certificate.getEncoded())
+      ByteArrayOutputStream encoded = new ByteArrayOutputStream();
+      for (X509Certificate link : chain) {
+        encoded.writeBytes(link.getEncoded());
+      }
+      return base64.encodeToString(encoded.toByteArray())
           + " "
           + base64.encodeToString(signature.sign());
     } catch (GeneralSecurityException unsupported) {
@@ -74,11 +83,18 @@ public final class CoordinatorSignatures {
     }
     try {
       Base64.Decoder base64 = Base64.getDecoder();
-      X509Certificate signer =
-          (X509Certificate)
-              CertificateFactory.getInstance("X.509")
-                  .generateCertificate(new ByteArrayInputStream(base64.decode(parts[0])));
-      if (authorities.stream().noneMatch(trusted -> hasIssued(trusted, signer))) {
+      List<X509Certificate> shown =
+          CertificateFactory.getInstance("X.509")
+              .generateCertificates(new ByteArrayInputStream(base64.decode(parts[0])))
+              .stream()
+              .limit(LONGEST_CHAIN)
+              .map(X509Certificate.class::cast)
+              .toList();
+      if (shown.isEmpty()) {
+        return false;
+      }
+      X509Certificate signer = shown.get(0);
+      if (authorityOf(shown).isEmpty()) {
         LOG.error(
             "Another node has rules or tokens that this one lacks, but their signature is from an unknown authority. A site with such rules can't be heard."
                 + " If the authority was changed, add the old one's certificate to authority.pem on the coordinators, and restart them.");
@@ -94,6 +110,36 @@ public final class CoordinatorSignatures {
     } catch (GeneralSecurityException | IOException | IllegalArgumentException forged) {
       return false;
     }
+  }
+
+  /**
+   * The trusted authority above a chain's first certificate. The JDK's PKIX check won't do, as it
+   * can't ignore dates. This node's own chain fills gaps, since signatures up to 0.4.0 have only
+   * the signer's certificate.
+   */
+  private Optional<X509Certificate> authorityOf(List<X509Certificate> shown) {
+    List<X509Certificate> reached = shown.subList(0, 1);
+    for (int depth = 0; depth < LONGEST_CHAIN; depth++) {
+      Optional<X509Certificate> trusted = issuersOf(reached, authorities.stream()).findFirst();
+      if (trusted.isPresent()) {
+        return trusted;
+      }
+      int below = depth;
+      // Only an authority may issue, or any member could certify itself as a coordinator.
+      reached =
+          issuersOf(
+                  reached,
+                  Stream.concat(shown.stream(), chain.stream())
+                      .distinct()
+                      .filter(it -> it.getBasicConstraints() >= below))
+              .toList();
+    }
+    return Optional.empty();
+  }
+
+  private static Stream<X509Certificate> issuersOf(
+      List<X509Certificate> issued, Stream<X509Certificate> candidates) {
+    return candidates.filter(issuer -> issued.stream().anyMatch(it -> hasIssued(issuer, it)));
   }
 
   /** The signer may have been removed since. No site's member is ever given such a name. */

@@ -3,6 +3,7 @@ package dev.insitu.transport;
 import dev.insitu.host.Reloaded;
 import dev.insitu.host.config.AddressBook;
 import dev.insitu.host.config.Authority;
+import dev.insitu.host.config.PrivateKeys;
 import dev.insitu.host.config.TlsFiles;
 import io.netty.channel.Channel;
 import io.netty.handler.ssl.ClientAuth;
@@ -14,18 +15,13 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyFactory;
 import java.security.PrivateKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
-import java.security.spec.InvalidKeySpecException;
-import java.security.spec.PKCS8EncodedKeySpec;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.List;
 import java.util.function.Function;
 import javax.net.ssl.ExtendedSSLSession;
@@ -65,7 +61,8 @@ public final class LinkSecurity {
 
   private static Contexts load(TlsFiles files) throws IOException {
     try {
-      PrivateKey secret = readKey(files.key());
+      // Netty would load Bouncy Castle's provider for this, which takes over two seconds of a core.
+      PrivateKey secret = PrivateKeys.read(files.key());
       X509Certificate[] chain = readCertificates(files.certificate());
       return new Contexts(
           build(SslContextBuilder.forClient().keyManager(secret, chain), files),
@@ -137,23 +134,6 @@ public final class LinkSecurity {
       }
     }
     throw new SSLPeerUnverifiedException("the certificate has no common name");
-  }
-
-  /**
-   * Netty would read the file with Bouncy Castle, which takes over two seconds of a core to load.
-   */
-  static PrivateKey readKey(Path file) throws IOException, GeneralSecurityException {
-    String pem = Files.readString(file, StandardCharsets.ISO_8859_1);
-    String body = pem.replaceFirst("(?s).*-----BEGIN PRIVATE KEY-----(.*?)-----END.*", "$1");
-    var encoded = new PKCS8EncodedKeySpec(Base64.getMimeDecoder().decode(body));
-    for (String algorithm : List.of("EC", "RSA")) {
-      try {
-        return KeyFactory.getInstance(algorithm).generatePrivate(encoded);
-      } catch (InvalidKeySpecException ofAnotherKind) {
-        // The next algorithm may fit.
-      }
-    }
-    throw new InvalidKeySpecException("it is no EC or RSA key in PKCS #8 form");
   }
 
   static X509Certificate[] readCertificates(Path file)

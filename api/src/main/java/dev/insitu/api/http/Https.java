@@ -6,7 +6,6 @@ import dev.insitu.transport.CertificateCheck;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
-import java.util.List;
 import javax.net.ssl.SSLException;
 
 /** TLS for clients, who prove themselves with a token and need no certificate. */
@@ -15,10 +14,7 @@ final class Https {
 
   /** New connections get a renewed certificate. */
   static Reloaded<SslContext> follow(HttpsFiles files) throws IOException {
-    return new Reloaded<>(
-        List.of(files.certificate(), files.key()),
-        () -> load(files),
-        () -> CertificateCheck.requirePair(files.certificate(), files.key()));
+    return CertificateCheck.follow(files, () -> load(files));
   }
 
   private static SslContext load(HttpsFiles files) throws IOException {

@@ -15,6 +15,7 @@ import dev.insitu.host.config.Right;
 import dev.insitu.protocol.catalog.Plan;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -26,6 +27,7 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.List;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLHandshakeException;
@@ -115,6 +117,39 @@ class AccessTest {
             .sslSession()
             .orElseThrow();
     return ((X509Certificate) session.getPeerCertificates()[0]).getNotAfter().toInstant();
+  }
+
+  @Test
+  void theCertificatesHaveWhatStrictClientsDemand() throws Exception {
+    X509Certificate authority = certificateIn(folder.httpsAuthority());
+    X509Certificate served =
+        certificateIn(NodeConfig.read(folder.nodeFile("c0")).https().orElseThrow().certificate());
+    byte[] subjectKeyId = authority.getExtensionValue("2.5.29.14");
+    int keyCertSign = 5;
+
+    assertThat(subjectKeyId).isNotNull();
+    assertThat(authority.getKeyUsage()[keyCertSign]).isTrue();
+    assertThat(served.getExtensionValue("2.5.29.35"))
+        .as("the authority's key id")
+        .endsWith(Arrays.copyOfRange(subjectKeyId, 4, subjectKeyId.length));
+  }
+
+  private static X509Certificate certificateIn(Path file) throws Exception {
+    try (InputStream pem = Files.newInputStream(file)) {
+      return (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(pem);
+    }
+  }
+
+  @Test
+  void aBatchWithABadTokenCountsUnderItsRoute() throws Exception {
+    assertThat(status("POST", "/v1/streams/calls/events", "revoked")).isEqualTo(401);
+    HttpRequest metrics =
+        request(site, "127.0.0.1", "/metrics")
+            .header("Authorization", "Bearer " + token(Right.READ))
+            .build();
+
+    assertThat(client.send(metrics, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("route=\"POST /v1/streams/{stream}/events\",status=\"401\"");
   }
 
   @Test

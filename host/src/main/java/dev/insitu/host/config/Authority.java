@@ -18,19 +18,25 @@ import java.security.spec.ECGenParameterSpec;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Date;
+import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.bouncycastle.asn1.pkcs.PrivateKeyInfo;
 import org.bouncycastle.asn1.x500.X500Name;
+import org.bouncycastle.asn1.x509.AuthorityKeyIdentifier;
 import org.bouncycastle.asn1.x509.BasicConstraints;
 import org.bouncycastle.asn1.x509.ExtendedKeyUsage;
 import org.bouncycastle.asn1.x509.Extension;
 import org.bouncycastle.asn1.x509.GeneralName;
 import org.bouncycastle.asn1.x509.GeneralNames;
 import org.bouncycastle.asn1.x509.KeyPurposeId;
+import org.bouncycastle.asn1.x509.KeyUsage;
+import org.bouncycastle.asn1.x509.SubjectKeyIdentifier;
+import org.bouncycastle.asn1.x509.SubjectPublicKeyInfo;
 import org.bouncycastle.cert.CertException;
 import org.bouncycastle.cert.X509CertificateHolder;
 import org.bouncycastle.cert.X509v3CertificateBuilder;
+import org.bouncycastle.cert.bc.BcX509ExtensionUtils;
 import org.bouncycastle.cert.jcajce.JcaX509v3CertificateBuilder;
 import org.bouncycastle.openssl.PEMParser;
 import org.bouncycastle.openssl.jcajce.JcaPEMKeyConverter;
@@ -41,8 +47,8 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 import org.bouncycastle.operator.jcajce.JcaContentVerifierProviderBuilder;
 
 /**
- * Issues the certificates of one cluster. They are P-256 and carry nothing optional, because every
- * handshake sends two of them over a link.
+ * Issues the certificates of one cluster. They are P-256, and those for links carry nothing
+ * optional, because every handshake sends two of them over a link.
  */
 public final class Authority {
   private static final X500Name ISSUER = new X500Name("CN=Insitu");
@@ -56,6 +62,7 @@ public final class Authority {
   private final PublicKey shownKey;
   private final Path certificate;
   private final X500Name issuer;
+  private final SubjectKeyIdentifier keyId;
 
   /** All that it issues is valid from here, so a clock that is fast later on locks nobody out. */
   private final Instant founded;
@@ -67,6 +74,7 @@ public final class Authority {
     this.shownKey = keys.getPublic();
     this.certificate = certificate;
     this.issuer = ISSUER;
+    this.keyId = idOf(shownKey);
     this.founded = Instant.now().minus(BACKDATING);
     byte[] mayIssue = new BasicConstraints(0).getEncoded();
     Files.createDirectories(certificate.toAbsolutePath().getParent());
@@ -84,15 +92,13 @@ public final class Authority {
    */
   Authority(Path certificate, Path keyFile) throws IOException {
     this.certificate = certificate;
-    try (PEMParser parser = new PEMParser(Files.newBufferedReader(keyFile))) {
-      if (!(parser.readObject() instanceof PrivateKeyInfo info)) {
-        throw new IOException(keyFile + " holds no key in PKCS #8 form");
-      }
-      this.key = new JcaPEMKeyConverter().getPrivateKey(info);
-    }
+    this.key = PrivateKeys.read(keyFile);
     X509CertificateHolder own = certificateOfKey(keyFile);
     this.issuer = own.getSubject();
     this.shownKey = keyIn(own);
+    this.keyId =
+        Objects.requireNonNullElse(
+            SubjectKeyIdentifier.fromExtensions(own.getExtensions()), idOf(shownKey));
     this.founded = own.getNotBefore().toInstant();
   }
 
@@ -291,11 +297,41 @@ public final class Authority {
     for (Extension extension : extensions) {
       builder.addExtension(extension);
     }
+    for (Extension required : requiredByStrictClients(builder, subjectKey)) {
+      if (!builder.hasExtension(required.getExtnId())) {
+        builder.addExtension(required);
+      }
+    }
     try {
       return pem(builder.build(new JcaContentSignerBuilder(algorithmOf(key)).build(key)));
     } catch (OperatorCreationException unsupported) {
       throw new IllegalStateException("this Java can't sign with " + algorithmOf(key), unsupported);
     }
+  }
+
+  /** What RFC 5280 demands of an authority's certificate, or of one for HTTPS. */
+  private List<Extension> requiredByStrictClients(
+      X509v3CertificateBuilder draft, PublicKey subjectKey) throws IOException {
+    if (draft.hasExtension(Extension.basicConstraints)
+        && BasicConstraints.getInstance(
+                draft.getExtension(Extension.basicConstraints).getParsedValue())
+            .isCA()) {
+      return List.of(
+          Extension.create(Extension.subjectKeyIdentifier, false, idOf(subjectKey)),
+          Extension.create(Extension.keyUsage, true, new KeyUsage(KeyUsage.keyCertSign)));
+    }
+    return draft.hasExtension(Extension.extendedKeyUsage)
+        ? List.of(
+            Extension.create(
+                Extension.authorityKeyIdentifier,
+                false,
+                new AuthorityKeyIdentifier(keyId.getKeyIdentifier())))
+        : List.of();
+  }
+
+  private static SubjectKeyIdentifier idOf(PublicKey key) {
+    return new BcX509ExtensionUtils()
+        .createSubjectKeyIdentifier(SubjectPublicKeyInfo.getInstance(key.getEncoded()));
   }
 
   private static KeyPair newKeys() {

@@ -6,13 +6,13 @@ import dev.insitu.protocol.codec.link.RuleBytes;
 import dev.insitu.protocol.codec.link.RuleNames;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.replication.ReplicatedLog;
-import dev.insitu.transport.CertificateCheck;
 import dev.insitu.transport.LinkCounters;
 import dev.insitu.transport.Links;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;
 import io.prometheus.metrics.core.metrics.Gauge;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -34,13 +34,13 @@ public final class NodeMetrics {
     return registry;
   }
 
-  void describe(NodeHealth health, Supplier<CertificateCheck> certificate) {
+  void describe(NodeHealth health, Supplier<Instant> certificateExpiry) {
     gauge(
         "insitu_ready", "1 while /ready answers 200", () -> health.whyNotReady().isEmpty() ? 1 : 0);
     gauge(
         "insitu_certificate_expiry_timestamp_seconds",
-        "When the certificate of this node's links expires",
-        () -> certificate.get().expiry().getEpochSecond());
+        "When the first of this node's certificates, for links and for HTTPS, expires",
+        () -> certificateExpiry.get().getEpochSecond());
   }
 
   void describe(String self, Links links, ReplicatedLog log) {

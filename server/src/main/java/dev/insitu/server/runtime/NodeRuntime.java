@@ -29,11 +29,13 @@ import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Script;
 import dev.insitu.server.identity.Identities;
 import dev.insitu.transport.CertificateCheck;
+import dev.insitu.transport.HttpsCertificate;
 import dev.insitu.transport.Links;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.time.Clock;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +65,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final Links links;
   private final Identities identities;
   private final Reloaded<CertificateCheck> certificate;
+  private final Optional<Reloaded<HttpsCertificate>> httpsCertificate;
 
   private final EventLoopWatchdog watchdog;
   private final ClusterClock clock;
@@ -105,6 +108,10 @@ public final class NodeRuntime implements AutoCloseable {
     this.certificate =
         CertificateCheck.follow(
             config.tls(), () -> new CertificateCheck(config.name(), config.tls()));
+    this.httpsCertificate =
+        config.https().isEmpty()
+            ? Optional.empty()
+            : Optional.of(HttpsCertificate.follow(config.https().get()));
     this.health =
         new NodeHealth(
             config.name(),
@@ -116,7 +123,7 @@ public final class NodeRuntime implements AutoCloseable {
                     .or(() -> log.unavailability())
                     .or(role::hindrance)
                     .or(identities::hindrance),
-            this::warning);
+            () -> warning(wall.instant()));
     this.levels = new LevelWatcher(config.data());
     this.healthCollector =
         new HealthCollector(
@@ -128,7 +135,7 @@ public final class NodeRuntime implements AutoCloseable {
         "insitu_feature_level",
         "The cluster's feature level, as far as this node has learned it",
         () -> levels.build().getLevel());
-    metrics.describe(health, certificate);
+    metrics.describe(health, this::firstCertificateExpiry);
     metrics.gauge(
         "insitu_longest_task_seconds",
         "The longest that the core thread spent on one task in the last five to ten seconds",
@@ -246,11 +253,20 @@ public final class NodeRuntime implements AutoCloseable {
     return membership.sitesInFile();
   }
 
-  private Optional<String> warning() {
+  private Optional<String> warning(Instant now) {
     return Stream.of(
-            appends.warning(), role.warning(), connectorRunner.warning(), rulesFileCheck.warning())
+            httpsCertificate.flatMap(it -> it.get().problem(now)),
+            appends.warning(),
+            role.warning(),
+            connectorRunner.warning(),
+            rulesFileCheck.warning())
         .flatMap(Optional::stream)
         .reduce((first, second) -> first + "; " + second);
+  }
+
+  private Instant firstCertificateExpiry() {
+    Instant ofLinks = certificate.get().expiry();
+    return httpsCertificate.map(it -> it.get().expiry()).filter(ofLinks::isAfter).orElse(ofLinks);
   }
 
   private boolean leadsLog() {
@@ -415,6 +431,7 @@ public final class NodeRuntime implements AutoCloseable {
     configThread.close();
     identities.close();
     certificate.close();
+    httpsCertificate.ifPresent(Reloaded::close);
     watchdog.close();
     clockCheckpointer.close();
     if (connectorRunner != null) {
