@@ -4,9 +4,11 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.ChangeReceipt;
 import dev.insitu.protocol.proto.ChangeRule;
+import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.protocol.proto.ChangeSetMember;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Function;
@@ -15,6 +17,9 @@ import java.util.stream.LongStream;
 
 /** Applies the commands that put, activate, refuse and delete the rules of the {@link Rulebook}. */
 public final class VersionChanges {
+  /** Far more sets than can be preparing at once. */
+  private static final int MOST_EARLIER_SETS = 64;
+
   private final RuleTable rules;
   private final RuleHistory history;
   private final Function<String, Optional<Rule>> parser;
@@ -55,9 +60,19 @@ public final class VersionChanges {
               .setSet(change.getSet())
               .setVersion(after.newest().orElseThrow().version())
               .setPutMs(atMs)
+              .addAllEarlierSets(
+                  change.getKeepsSets() ? otherSetsOf(after, change.getSet()) : List.of())
               .build());
       activateSetOf(after, atMs + RuleSupervisor.NOTICE_MS);
     }
+  }
+
+  private List<ChangeSetId> otherSetsOf(NamedRule rule, ChangeSetId latest) {
+    return history.setMemberOf(rule).stream()
+        .flatMap(ChangeSet::idsIn)
+        .filter(id -> !id.equals(latest))
+        .limit(MOST_EARLIER_SETS)
+        .toList();
   }
 
   private boolean hasExpectedTag(ChangeRule change) {

@@ -482,6 +482,30 @@ class RulebookTest {
     assertThat(log.rules()).hasSize(size + 1);
   }
 
+  @Test
+  void setsThatShareAPreparingVersionBecomeLiveTogether() {
+    Log log = founded().then(inPair("one", "a")).then(inPair("one", "b"));
+    log.then(inPair("two", "a")).then(inPair("two", "c")).activate("a", 30).activate("c", 30);
+    assertThat(log.rules()).containsExactly("first/1");
+
+    assertThat(log.activate("b", 40).rules())
+        .containsExactlyInAnyOrder("first/1", "a/1", "b/1", "c/1");
+  }
+
+  @Test
+  void setsThatShareOnlyARuleInForceDoNotWaitForEachOther() {
+    Log log = founded().then(inPair("one", "first")).then(inPair("one", "d"));
+    log.then(inPair("two", "first")).then(inPair("two", "e"));
+    assertThat(log.state.ruleSet().failedSets(100)).isEmpty();
+
+    assertThat(log.activate("d", 30).rules()).containsExactlyInAnyOrder("first/1", "d/1");
+  }
+
+  private static Command inPair(String id, String name) {
+    return change(
+        name, "b = 'x'", it -> it.setSet(set(2).toBuilder().setId(id)).setKeepsSets(true));
+  }
+
   private static ChangeSetId set(int size) {
     return ChangeSetId.newBuilder().setId("file").setSize(size).build();
   }

@@ -189,7 +189,11 @@ final class RuleChanges {
     if (!asked.precondition().equals(Precondition.NONE)) {
       change.setExpectedTag(before.rule(change.getName()).tag().orElse(""));
     }
-    asked.set().ifPresent(change::setSet);
+    asked
+        .set()
+        .ifPresent(
+            set ->
+                change.setSet(set).setKeepsSets(before.catalog().level().allows(FeatureLevel.V12)));
     return new Command.Envelope(CommandBody.newBuilder().setChangeRule(change).build());
   }
 
