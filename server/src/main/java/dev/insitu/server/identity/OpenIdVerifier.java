@@ -167,7 +167,7 @@ final class OpenIdVerifier implements AutoCloseable {
     Session session = sessions.get(digest);
     if (session == null || Instant.now().isAfter(session.expiry())) {
       try {
-        session = verify(SignedJWT.parse(token), digest, address);
+        session = verify(parse(token), digest, address);
       } catch (ParseException notOfAnyProvider) {
         return Optional.empty();
       }
@@ -177,6 +177,15 @@ final class OpenIdVerifier implements AutoCloseable {
       sessions.put(digest, session);
     }
     return Optional.of(session.caller());
+  }
+
+  /** The library throws unchecked exceptions for some texts, such as a header of {@code null}. */
+  private static SignedJWT parse(String token) throws ParseException {
+    try {
+      return SignedJWT.parse(token);
+    } catch (RuntimeException malformed) {
+      throw invalid("its header is malformed");
+    }
   }
 
   private Session verify(SignedJWT token, String digest, String address) throws ParseException {
