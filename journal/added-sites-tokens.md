@@ -18,4 +18,4 @@ Feature level 12, and a row for each coordinator of about 100 bytes a token.
 
 ## Test
 
-`AddedSitesTokenTest`.
+`DeploymentTokensTest`.

@@ -77,6 +77,7 @@ public final class Identities implements Authenticator, AutoCloseable {
             runtime.links()::send,
             this::isGenuine,
             this::isWitness,
+            this::isMemberSeenFromCoordinator,
             config.isCoordinator());
     openId = config.connections().openId().map(OpenIdVerifier::new);
     thread = runtime.newThread("tokens");
@@ -145,9 +146,11 @@ public final class Identities implements Authenticator, AutoCloseable {
 
   /** The log has every fact unless it was restored, and then the sites' members have the rest. */
   private boolean isWitness(String peer) {
-    return runtime.config().isCoordinator()
-        && runtime.log().isCaughtUp()
-        && !runtime.topology().coordinators().contains(peer);
+    return isMemberSeenFromCoordinator(peer) && runtime.log().isCaughtUp();
+  }
+
+  private boolean isMemberSeenFromCoordinator(String peer) {
+    return runtime.config().isCoordinator() && !runtime.topology().coordinators().contains(peer);
   }
 
   /** Call it often, on one thread that can wait for a disk. */
@@ -155,9 +158,14 @@ public final class Identities implements Authenticator, AutoCloseable {
     file.save(book());
   }
 
-  /** Why this node takes no token yet. A cluster that has never changed one does not wait. */
+  /**
+   * Why this node takes no token yet. One whose disk knows of no change of any does not wait,
+   * unless that disk was empty.
+   */
   public Optional<String> hindrance() {
-    return isCatchingUp() && !book().isEmpty() ? Optional.of(CATCHING_UP) : Optional.empty();
+    return isCatchingUp() && (startedEmpty || !book().isEmpty())
+        ? Optional.of(CATCHING_UP)
+        : Optional.empty();
   }
 
   private boolean isCatchingUp() {

@@ -6,6 +6,7 @@ import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenSync;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,9 @@ import java.util.stream.Collectors;
 final class TokenExchange {
   static final long RETRY_MS = 1_000;
 
+  /** After the first member has answered, a coordinator waits so long for the others. */
+  static final long MEMBERS_GRACE_MS = 5_000;
+
   /** About 10 kB, which is all that a report can find ahead of it on a line. */
   static final int FACTS_AN_OFFER = 16;
 
@@ -45,8 +49,11 @@ final class TokenExchange {
   private final BiConsumer<String, Message> network;
   private final BiPredicate<String, SignedTokenFact> isGenuine;
   private final Predicate<String> isWitness;
+  private final Predicate<String> mayLack;
   private final boolean pushes;
   private final Map<String, Peer> peers = new HashMap<>();
+  private final Set<String> comparedMembers = new HashSet<>();
+  private long graceEndMs = Long.MAX_VALUE;
   private volatile TokenBook book;
   private volatile boolean current;
 
@@ -55,6 +62,8 @@ final class TokenExchange {
    *
    * @param isWitness whether to hold all of a peer's facts makes this node current, even if that
    *     peer is not
+   * @param mayLack whether a peer may have missed a fact that only its like still hold, as a site's
+   *     member may after the coordinators' log was lost
    * @param pushes whether a new fact is sent without asking who lacks it, as by those who learn it
    *     first
    */
@@ -63,7 +72,9 @@ final class TokenExchange {
       BiConsumer<String, Message> network,
       BiPredicate<String, SignedTokenFact> isGenuine,
       Predicate<String> isWitness,
+      Predicate<String> mayLack,
       boolean pushes) {
+    this.mayLack = mayLack;
     this.book = book;
     this.network = network;
     this.isGenuine = isGenuine;
@@ -113,8 +124,10 @@ final class TokenExchange {
                 ? Optional.of(
                     sync.getIdsList().stream().limit(MOST_IDS).collect(Collectors.toSet()))
                 : Optional.empty();
-    if (!current && (sync.getCurrent() || isWitness.test(from))) {
-      current = holds.filter(book.ids()::containsAll).isPresent();
+    if (!current
+        && (sync.getCurrent() || isWitness.test(from))
+        && holds.filter(book.ids()::containsAll).isPresent()) {
+      current = !mayLack.test(from) || hasHeardEnoughWith(from, nowMs);
     }
     if (!sync.getAnswer()) {
       send(from, TokenSync.newBuilder().setAnswer(true).addAllIds(same ? Set.of() : book.ids()));
@@ -131,6 +144,14 @@ final class TokenExchange {
       peer.agreed = same ? OptionalLong.of(book.sum()) : OptionalLong.empty();
       offer(from, peer, nowMs);
     }
+  }
+
+  private boolean hasHeardEnoughWith(String member, long nowMs) {
+    comparedMembers.add(member);
+    graceEndMs = Math.min(graceEndMs, nowMs + MEMBERS_GRACE_MS);
+    return nowMs >= graceEndMs
+        || (!peers.isEmpty()
+            && peers.keySet().stream().filter(mayLack).allMatch(comparedMembers::contains));
   }
 
   private static int sizeOf(Optional<Set<Long>> ids) {

@@ -74,6 +74,19 @@ class TokenExchangeTest {
   }
 
   @Test
+  void restoredCoordinatorsHearEveryMemberBeforeTheyTakeTokens() {
+    start("m19", TokenBook.EMPTY.with(List.of(fact(1, "signed"))));
+    COORDINATORS.forEach(name -> start(name, TokenBook.EMPTY));
+    for (int step = 0; step < 30; step++) {
+      run(STEP_MS);
+      assertThat(COORDINATORS)
+          .map(nodes::get)
+          .allMatch(node -> !node.isCurrent() || node.book().revocationOf("1").isPresent());
+    }
+    assertThat(nodes.values()).allMatch(TokenExchange::isCurrent);
+  }
+
+  @Test
   void aNodeThatIsHalfwayKnowsNoTokenWithoutItsRevocation() {
     for (int number = 0; number < 100; number++) {
       SignedTokenFact addition =
@@ -136,6 +149,7 @@ class TokenExchangeTest {
                 onTheWay.add(
                     new Letter(name, to, ((Message.Envelope) message).body().getTokenSync())),
             (from, fact) -> fact.getSignature().equals("signed"),
+            peer -> coordinator && members.contains(peer),
             peer -> coordinator && members.contains(peer),
             coordinator);
     node.follow(

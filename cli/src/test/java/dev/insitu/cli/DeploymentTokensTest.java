@@ -9,12 +9,17 @@ import dev.insitu.host.config.Endpoints;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.server.Node;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -25,7 +30,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each machine is an address of the loopback network. */
 @EnabledOnOs(OS.LINUX)
 @Tag("slow")
-class AddedSitesTokenTest {
+class DeploymentTokensTest {
   private final String network = "127.79." + ProcessHandle.current().pid() % 250 + ".";
   private final Map<String, Node> nodes = new HashMap<>();
   @TempDir Path root;
@@ -35,14 +40,34 @@ class AddedSitesTokenTest {
     nodes.values().forEach(Node::close);
   }
 
-  @Test
-  @Timeout(300)
-  void aCoordinatorThatWasNotRestartedRevokesIt() throws Exception {
+  @BeforeEach
+  void deploy() throws IOException {
     Path rules = Files.writeString(root.resolve("given.sql"), Calls.RULES);
     Path hosts =
         Files.writeString(
             root.resolve("hosts"), "site s0 @1 @2 @3\nteam west @4 @5 @6".replace("@", network));
     insitu("deploy", "--insecure", "--dir", root, "--rules", rules, hosts);
+  }
+
+  /** It can't know whether that token was revoked. */
+  @Test
+  void aNodeOnAnEmptyDiskTakesNoneBeforeItHasAskedItsPeers() throws Exception {
+    start("c0");
+    HttpRequest request =
+        HttpRequest.newBuilder(
+                URI.create(new DeploymentFolder(root).url(endpointsOf("c0")) + "/metrics"))
+            .header("Authorization", "Bearer " + config("c0").tokens().main())
+            .version(HttpClient.Version.HTTP_1_1)
+            .build();
+
+    assertThat(
+            HttpClient.newHttpClient().send(request, HttpResponse.BodyHandlers.ofString()).body())
+        .contains("which tokens were added or revoked");
+  }
+
+  @Test
+  @Timeout(300)
+  void aCoordinatorThatWasNotRestartedRevokesOneOfANewSite() throws Exception {
     for (String name : List.of("c0", "c1", "c2", "s0a", "s0b", "s0c")) {
       start(name);
     }
