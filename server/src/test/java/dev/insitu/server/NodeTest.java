@@ -809,7 +809,7 @@ class NodeTest {
     return new ObjectMapper().readTree(insist(node, method, path, body, headers).body());
   }
 
-  /** Repeats the call for as long as the node answers 503. The body is its own idempotency key. */
+  /** Repeats the call for as long as the node answers 503. A batch is its own idempotency key. */
   private HttpResponse<String> insist(
       String node, String method, String path, String body, String... headers) throws Exception {
     while (true) {
@@ -828,8 +828,10 @@ class NodeTest {
                 URI.create("http://" + deployment.addresses().get(node).http() + path))
             .header("Authorization", "Bearer " + deployment.tokens().main())
             .header("Content-Type", body.startsWith("{") ? "application/json" : "text/csv")
-            .header("Idempotency-Key", Integer.toString(body.hashCode()))
             .method(method, HttpRequest.BodyPublishers.ofString(body));
+    if (method.equals("POST")) {
+      request.header("Idempotency-Key", Integer.toString(body.hashCode()));
+    }
     return http.send(
         (headers.length == 0 ? request : request.headers(headers)).build(),
         HttpResponse.BodyHandlers.ofString());
