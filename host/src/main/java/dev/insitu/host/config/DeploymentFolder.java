@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -175,7 +176,11 @@ public record DeploymentFolder(Path root) {
     Deployment after = before.replacing(oldHost, newHost);
     Authority authority = vault().authority(before.authority());
     for (String node : new Placement(before.addresses()).nodesOn(oldHost)) {
-      Instant replaced = before.certifiedFrom().getOrDefault(node, Instant.MIN);
+      // The old machine may have got a certificate a moment ago, of which this folder knows
+      // nothing.
+      Instant replaced =
+          Collections.max(
+              List.of(Instant.now(), before.certifiedFrom().getOrDefault(node, Instant.MIN)));
       TlsFiles tls = authority.issue(node, nodeFolder(node), replaced);
       after = after.certifying(node, Authority.dateOf(tls.certificate()));
       certifyHost(node, after);

@@ -3,6 +3,7 @@ package dev.insitu.host.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.protocol.catalog.Plan;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -93,6 +94,22 @@ class AuthorityTest {
     assertThatThrownBy(() -> vault.authority(trusted).issue("a", folder))
         .hasMessageContaining("is not the key of any certificate");
     assertThat(folder.resolve("a.key")).doesNotExist();
+  }
+
+  @Test
+  void aReplacementEndsEveryCertificateThatWasIssuedUntilThen(@TempDir Path root)
+      throws IOException {
+    HostList hosts =
+        new HostList(Files.writeString(root.resolve("hosts"), "site s0 a b c\nteam west d"));
+    DeploymentFolder folder = new DeploymentFolder(root);
+    folder.createGuarded(
+        Files.writeString(root.resolve("my.sql"), ""),
+        Plan.EVEN,
+        hosts.topology(500, 0),
+        hosts.addresses());
+    Instant renewedOnTheMachine = Instant.now();
+
+    assertThat(folder.replace("a", "e").certifiedFrom().get("s0a")).isAfter(renewedOnTheMachine);
   }
 
   private static X509Certificate ownAuthority(KeyPair keys) throws Exception {
