@@ -16,7 +16,7 @@ A node that reaches nobody still goes by its own copy in the end. It can't learn
 
 ## Cost
 
-A new node is ready a moment later. One that reaches no peer, or a new coordinator that reaches no member, answers 503 for its first 10 s or 30 s.
+A new node is ready a moment later. One that reaches no peer, or a new coordinator that reaches no member, answers 503 for its first 10 s.
 
 ## Test
 

@@ -39,7 +39,7 @@ public final class Identities implements Authenticator, AutoCloseable {
    */
   private static final long MEMBERS_PATIENCE_MS = 10_000;
 
-  /** Likewise a coordinator, whose log takes longer to open. */
+  /** Likewise a coordinator, if it has a log, which takes longer to open. */
   private static final long COORDINATORS_PATIENCE_MS = 30_000;
 
   private static final int MOST_WAITING_OF_A_PEER = 4;
@@ -87,7 +87,9 @@ public final class Identities implements Authenticator, AutoCloseable {
   public void start(Supplier<FeatureLevel> level) {
     patientUntilMs =
         runtime.monotonicMs()
-            + (runtime.config().isCoordinator() ? COORDINATORS_PATIENCE_MS : MEMBERS_PATIENCE_MS);
+            + (runtime.config().isCoordinator() && !startedEmpty
+                ? COORDINATORS_PATIENCE_MS
+                : MEMBERS_PATIENCE_MS);
     openId.ifPresent(OpenIdVerifier::start);
     thread.repeat(
         POLL_MS,
