@@ -27,6 +27,7 @@ import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -126,16 +127,20 @@ public final class Nodes {
   public String[] headersOfNewChange(String... headers) throws IOException, InterruptedException {
     List<String> all = new ArrayList<>(List.of(headers));
     all.addAll(List.of("Idempotency-Key", UUID.randomUUID().toString()));
-    all.addAll(List.of("Asked-At", inTurn(this::clusterTimeAt)));
+    clusterTime().ifPresent(nowMs -> all.addAll(List.of("Asked-At", nowMs)));
     return all.toArray(String[]::new);
   }
 
-  private String clusterTimeAt(String url) throws IOException, InterruptedException {
-    JsonNode nowMs = send(request(url, "/v1/streams").build()).get("now");
-    if (nowMs == null) {
-      throw new IOException("it is no coordinator, or does not know the time yet");
+  /** Empty if no node knows it. They then refuse the change itself, and say why. */
+  private Optional<String> clusterTime() throws IOException, InterruptedException {
+    for (int asked = 0; asked < urls.size(); asked++) {
+      JsonNode nowMs = get("/v1/streams").get("now");
+      if (nowMs != null) {
+        return Optional.of(nowMs.asText());
+      }
+      preferNext();
     }
-    return nowMs.asText();
+    return Optional.empty();
   }
 
   private JsonNode call(
