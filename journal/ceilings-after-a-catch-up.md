@@ -31,4 +31,3 @@ A seed takes about 0.4 s, and the old code failed 89 of 468. It has no lists, no
 
 Of 152 new seeds of the whole ordeal, run before [a second fix](ceilings-from-an-ended-rule.md), none broke a ceiling, and two broke another promise than time.
 970730000006 has scans in parts of 16 bytes, and ends during a load, with matches that lack alerts. Given 500 s of calm, they are only late.
-In 900730000018, a pending list that is read during a takeover has one window of a key that waits for a cut-off site, but lacks a later one. We did not find why.

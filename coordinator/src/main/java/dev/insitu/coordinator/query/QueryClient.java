@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.query;
 
+import java.util.stream.Collectors;
+import java.util.Set;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
@@ -67,12 +69,16 @@ public final class QueryClient {
 
   public void receive(Message.PendingAnswer answer) {
     Question<PendingPage> question = pages.get(answer.id());
-    if (question == null) {
+    if (question == null || (question.unanswered & answer.shards()) == Shards.NONE) {
       return;
     }
+    // An owner that has gained shards answers for its old ones again. Their new windows must count
+    // too, since they may have pushed others off its page.
+    Set<PendingWindow.Cursor> seen =
+        question.gathered.windows().stream().map(PendingWindow::cursor).collect(Collectors.toSet());
     List<PendingWindow> unseen =
         answer.page().windows().stream()
-            .filter(window -> Shards.contains(question.unanswered, Shards.of(window.key())))
+            .filter(window -> !seen.contains(window.cursor()))
             .toList();
     question.gathered =
         question.gathered.merge(
