@@ -23,3 +23,8 @@ A key whose proposal is lost pays for one more evaluation. Nothing changes witho
 ## Test
 
 `LostProposalsTest` ends a shard's appends and background tasks in random order, and fails a third of the appends. Without the fix it misses hits with and without `QUIET`, and under `SETTLE`.
+
+## Why the ordeal missed it
+
+Its costly keys had few hits, and an append seldom failed during their work. The seeds from 990,000,000,000 on have both. With assertions on, `WindowAudit` also checks in every test that no turn drops an end.
+It compares spans, so it would miss a hole in the middle of one. With the fix taken out, it stops two of the first twelve such seeds.

@@ -1,6 +1,6 @@
 # A busy key's totals lacked late events
 
-A tester (a model) let one of two `SETTLE` rules of a lane lag while a busy key got late events. All 194 later matches of that rule were missed, with no gap. No release had this bug.
+A tester (a model) let one of two `SETTLE` rules of a lane lag while a busy key got late events. All 194 later matches of that rule were missed, with no gap. Under a rule with `MAX`, those events later left totals that they had never entered, and the exception stopped the coordinator. No release had this bug.
 
 ## Cause
 

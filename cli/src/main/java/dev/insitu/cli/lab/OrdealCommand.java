@@ -32,7 +32,8 @@ public final class OrdealCommand implements Callable<Integer> {
               + " those from 300000000000 on give the coordinators tiny limits and heaps, those from 900000000000 on have lists instead,"
               + " those from 950000000000 on have two streams, those from 960000000000 on also have windows of hours or days,"
               + " those from 970000000000 on have rules with SETTLE,"
-              + " and those from 980000000000 on have takeovers that come faster than loads end.")
+              + " those from 980000000000 on have takeovers that come faster than loads end,"
+              + " and those from 990000000000 on have failing appends and slow background work.")
   long seed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")

@@ -56,6 +56,7 @@ public final class LaneEvaluator {
   public final PendingLister lister;
   public final KeysInProgress inProgress;
   final DeletedRuleGaps deletedRules;
+  final WindowAudit audit;
 
   private final ShardEnvironment environment;
 
@@ -86,6 +87,7 @@ public final class LaneEvaluator {
     this.rules = new RuleEvaluator(this, environment, shard, workByRule);
     this.mayWorkOff = rules::hasRoomForAlerts;
     this.deletedRules = new DeletedRuleGaps(state, environment);
+    this.audit = new WindowAudit(state, environment);
     this.wakeups = new Wakeups(state);
     this.open = state.open();
     this.lanes = lanes;
@@ -195,10 +197,12 @@ public final class LaneEvaluator {
 
     floods.watch(key, environment.memory(), context.nowMs());
     rules.proposals.reopenLost(key);
+    audit.begin(key);
     oweGapIfExpired(key, context);
     if (state.coverage().isRationed()
         && !state.coverage().isComplete(key.state.key)
         && !competeForLookup(key)) {
+      audit.end(key);
       return UNITS_PER_KEY;
     }
     int proposed = key.proposed.size();
@@ -273,6 +277,7 @@ public final class LaneEvaluator {
         ends == null
             ? List.of()
             : isWeighed ? weighed : state.rulesInDoubt(key.state, ends, weighed);
+    audit.onWeighed(weighed, doubted, ends);
     long units = (isWeighed ? 0 : UNITS_PER_KEY) + UNITS_PER_RULE * weighed.size();
     if (unweighed != null) {
       key.holdsHit = ends != null && Double.isInfinite(nearness(key, ends, doubted));
@@ -531,6 +536,7 @@ public final class LaneEvaluator {
     if (open.file(key)) {
       open.close(key);
     }
+    audit.end(key);
     if (lanes.size() > 1 && key.inProgressFromMs() == Time.MAX_TIME) {
       lanes.forEach(other -> other.wakeLaterVersions(key.state.key));
     }

@@ -267,6 +267,7 @@ final class RuleEvaluator {
   /** A decision that left sites out is dropped if the unheard sites have changed since. */
   private void finish(
       Obligation owed, Obligation.Background costly, KeyEvaluation.Input input, Decision decision) {
+    lane.audit.begin(owed.key);
     owed.background = null;
     workByRule.merge(costly.ruleName(), costly.work.takeSpent(), Long::sum);
     EvaluationContext then = input.key().context();
@@ -302,6 +303,7 @@ final class RuleEvaluator {
         .alerts()
         .forEach(alert -> proposals.propose(key, rule.rule(), alert, input.key().readPosition()));
     key.countOnProposals(rule, ends);
+    lane.audit.onVerdict(rule, ends);
     owed.ends = decision.waiting();
     owed.pending = decision.pending();
     if (decision.due() != null) {

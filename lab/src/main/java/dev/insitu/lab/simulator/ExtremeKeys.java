@@ -26,21 +26,22 @@ final class ExtremeKeys {
   private final List<String> sites;
   private final RandomRules values;
   private final long spanMs;
-  private final boolean hasCostlyKey;
+  private final int costlyBatches;
   private final boolean hasManyKeys;
 
-  ExtremeKeys(SplittableRandom random, List<String> sites, long spanMs, boolean extended) {
+  /** With {@code hasManyHits}, there is always a costly key, and it goes far past its threshold. */
+  ExtremeKeys(SplittableRandom random, List<String> sites, long spanMs, boolean extended, boolean hasManyHits) {
     this.random = random;
     this.sites = sites;
     this.values = RandomRules.of(random, sites, spanMs, extended);
     this.spanMs = Math.min(spanMs, 240_000);
-    this.hasCostlyKey = random.nextInt(8) == 0;
+    this.costlyBatches = hasManyHits ? 24 : random.nextInt(8) == 0 ? 12 : 0;
     this.hasManyKeys = random.nextInt(8) == 0;
   }
 
   /** The rules that this traffic is meant for. The run's other rules read it too. */
   String rules() {
-    return (hasCostlyKey ? rule("costly", "SUM(seconds) > 400020") : "")
+    return (costlyBatches > 0 ? rule("costly", "SUM(seconds) > 400020") : "")
         + (hasManyKeys ? rule("many", "COUNT(DISTINCT site) >= 2") : "");
   }
 
@@ -51,7 +52,7 @@ final class ExtremeKeys {
 
   /** Schedules the batches. The clock is the cluster's. */
   void start(Timeline timeline, LongSupplier clock, Consumer<List<Event>> sender) {
-    for (int batch = 0; hasCostlyKey && batch < 12; batch++) {
+    for (int batch = 0; batch < costlyBatches; batch++) {
       timeline.after(
           random.nextLong(spanMs),
           () -> sender.accept(batch("costly", 5, i -> SUBJECT_OF_COSTLY_KEY, clock.getAsLong())));

@@ -80,6 +80,12 @@ public final class Ordeal {
    */
   public static final long FIRST_TAKEOVER_SEED = 980_000_000_000L;
 
+  /**
+   * From this seed on, appends to the alert log keep failing, and a costly key has many hits. One
+   * run in two has SETTLE.
+   */
+  public static final long FIRST_LOST_PROPOSAL_SEED = 990_000_000_000L;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -101,6 +107,7 @@ public final class Ordeal {
   private final boolean apart;
   private final boolean breaksLinks;
   private final boolean repeatsTakeovers;
+  private final boolean losesProposals;
   private final long spanMs;
   private final Workload workload;
   private final ExtremeKeys extremeKeys;
@@ -130,9 +137,10 @@ public final class Ordeal {
     boolean isWide = isFullRange && forRange.nextInt(3) > 0;
     boolean isFull = isFullRange && (!isWide || forRange.nextBoolean());
     this.breaksLinks = seed / FIRST_BROKEN_LINK_SEED == 1 || isFullRange && forRange.nextBoolean();
-    this.repeatsTakeovers = seed >= FIRST_TAKEOVER_SEED;
-    boolean settles = repeatsTakeovers ? seed % 8 >= 6 : seed >= FIRST_SETTLE_SEED;
-    boolean isLong = seed >= FIRST_SETTLE_SEED ? seed % 8 < 2 : seed >= FIRST_LONG_SEED;
+    this.losesProposals = seed >= FIRST_LOST_PROPOSAL_SEED;
+    this.repeatsTakeovers = seed >= FIRST_TAKEOVER_SEED && !losesProposals;
+    boolean settles = losesProposals ? seed % 2 == 1 : repeatsTakeovers ? seed % 8 >= 6 : seed >= FIRST_SETTLE_SEED;
+    boolean isLong = seed >= FIRST_SETTLE_SEED ? seed % 8 < 2 && !losesProposals : seed >= FIRST_LONG_SEED;
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
@@ -158,7 +166,7 @@ public final class Ordeal {
         World.topology(
             sites, List.of(3, 3, 3, 6, 8).get(random.nextInt(5)), Topology.DEFAULT_BEAT_MS);
     this.extremeKeys =
-        new ExtremeKeys(new SplittableRandom(31 * seed + 17), sites, spanMs, extended);
+        new ExtremeKeys(new SplittableRandom(31 * seed + 17), sites, spanMs, extended, losesProposals);
     this.ruleEdits = new RuleEdits(new SplittableRandom(37 * seed + 19), sites, workload, extended);
     this.keyFloods = new KeyFloods(new SplittableRandom(43 * seed + 29), sites, spanMs, extended);
     this.wideEvents = isWide ? new WideEvents(forRange.split(), sites, spanMs, extended) : null;
@@ -247,6 +255,9 @@ public final class Ordeal {
       nemesis.repeatTakeovers();
     }
     nemesis.start();
+    if (losesProposals) {
+      LostProposals.start(world, random.split(), history, this::nowMs, spanMs, diary);
+    }
     streamChanges.start(spanMs, workload);
     listChanges.start(spanMs);
     if (membershipChanges != null) {

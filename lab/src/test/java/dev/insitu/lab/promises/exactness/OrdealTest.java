@@ -130,6 +130,12 @@ class OrdealTest {
     assertAtWorstLate(Ordeal.FIRST_TAKEOVER_SEED + offset, offset % 2 == 0);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2, 7, 10})
+  void everyAnswerIsRightWhileProposalsAreLost(long offset) {
+    assertAtWorstLate(Ordeal.FIRST_LOST_PROPOSAL_SEED + offset, false);
+  }
+
   @Test
   void noSiteIsNamedAfterItsFault() {
     assertAtWorstLate(40_610_000_263L, false);
