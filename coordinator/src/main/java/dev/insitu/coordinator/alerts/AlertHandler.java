@@ -14,6 +14,7 @@ import dev.insitu.coordinator.sent.SentLog;
 import dev.insitu.coordinator.sites.HeardHandler;
 import dev.insitu.coordinator.sites.SiteTable;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.SavedRecord;
@@ -227,7 +228,16 @@ public final class AlertHandler implements StateHandler {
       records.shadows().change(batch, (shadows, own) -> shadows.restore(own, items));
     } else {
       records.restore(batch, items);
+      if (catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)) {
+        unrevised.restore(batch, items, this::mayBeRevised);
+      }
     }
+  }
+
+  /** The sites have the events only of this cluster's alerts, and only of recent ones. */
+  private boolean mayBeRevised(Command.Alert restored) {
+    return restored.endMs() >= settled.horizonMs()
+        && catalog.ruleSet().history().foreignRule(restored.rule(), restored.version()).isEmpty();
   }
 
   private void sweep(Batch batch, int rows) {

@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.query;
 
-import java.util.stream.Collectors;
-import java.util.Set;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
@@ -14,8 +12,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Asks the owners of shards, again and again until they answer or the question is given up. */
@@ -77,9 +77,7 @@ public final class QueryClient {
     Set<PendingWindow.Cursor> seen =
         question.gathered.windows().stream().map(PendingWindow::cursor).collect(Collectors.toSet());
     List<PendingWindow> unseen =
-        answer.page().windows().stream()
-            .filter(window -> !seen.contains(window.cursor()))
-            .toList();
+        answer.page().windows().stream().filter(window -> !seen.contains(window.cursor())).toList();
     question.gathered =
         question.gathered.merge(
             new PendingPage(unseen, answer.page().complete()),

@@ -98,6 +98,7 @@ public final class Revisions {
   private long nextOffset;
   private long firstNewOffset;
   private long seenVersion;
+  private long seenRestores;
   private boolean reading = true;
   private boolean readThisBeat;
 
@@ -107,6 +108,7 @@ public final class Revisions {
     this.lanes = lanes;
     this.environment = environment;
     this.shard = shard;
+    this.seenRestores = environment.alertLog().unrevised().restores();
   }
 
   /** Call it whenever the watermark or the beat has moved. */
@@ -115,6 +117,10 @@ public final class Revisions {
     long version = unrevised.version();
     reading |= version != seenVersion;
     seenVersion = version;
+    if (seenRestores != unrevised.restores()) {
+      seenRestores = unrevised.restores();
+      readAllAgain();
+    }
     readThisBeat = false;
     for (Task task : List.copyOf(tasks.values())) {
       if (unrevised.has(id, task.offset)) {
@@ -139,6 +145,10 @@ public final class Revisions {
   /** Drops the work in hand, and takes every record for new. */
   public void restart() {
     List.copyOf(tasks.values()).forEach(this::drop);
+    readAllAgain();
+  }
+
+  private void readAllAgain() {
     nextOffset = 0;
     firstNewOffset = 0;
     setAside.clear();

@@ -12,7 +12,10 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The latest record of each recent alert that leaves a site unheard, without its evidence. While
@@ -28,6 +31,8 @@ public final class UnrevisedAlerts {
   private final KeyValueStore store;
   private long added;
   private volatile long version;
+  private long restores;
+  private volatile long shownRestores;
 
   public UnrevisedAlerts(KeyValueStore store) {
     this.store = store;
@@ -36,6 +41,11 @@ public final class UnrevisedAlerts {
   /** Changes whenever a record has been added. */
   public long version() {
     return version;
+  }
+
+  /** Changes whenever records may have been added at offsets that a reader has passed. */
+  public long restores() {
+    return shownRestores;
   }
 
   /** A shard's first records from an offset on. */
@@ -81,6 +91,27 @@ public final class UnrevisedAlerts {
     added++;
   }
 
+  /** Takes a backup's records, in the order of their offsets. Only the last of an id counts. */
+  public void restore(
+      Batch batch, List<AlertPage.Item> items, Predicate<Command.Alert> mayBeRevised) {
+    Map<String, AlertPage.Item> latest = new LinkedHashMap<>();
+    for (AlertPage.Item item : items) {
+      if (item.record() instanceof Command.Alert record
+          && mayBeRevised.test(record)
+          && (!record.revision()
+              || latest.containsKey(record.id())
+              || removeIfRevised(batch, record))) {
+        latest.put(record.id(), item);
+      }
+    }
+    for (AlertPage.Item item : latest.values()) {
+      if (item.record() instanceof Command.Alert record && !record.unheard().isEmpty()) {
+        add(batch, item.offset(), record);
+        restores++;
+      }
+    }
+  }
+
   /** Removes from the start of each shard the records whose windows end before this instant. */
   public void expire(Batch batch, long horizonMs) {
     boolean any = false;
@@ -107,12 +138,14 @@ public final class UnrevisedAlerts {
 
   /** Tells readers of what was added. Call it once the store has the batch. */
   public void publish() {
+    shownRestores = restores;
     version = added;
   }
 
   /** A snapshot may have brought any number of records. */
   public void load() {
     added++;
+    restores++;
     publish();
   }
 

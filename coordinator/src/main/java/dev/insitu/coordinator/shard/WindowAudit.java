@@ -1,14 +1,14 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.Objects;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,7 +51,9 @@ final class WindowAudit {
   /** The same for the rules that weighing has not left in doubt. */
   void onWeighed(List<LaneRule> weighed, List<LaneRule> doubted, @Nullable Span ends) {
     if (IS_ON && ends != null) {
-      weighed.stream().filter(rule -> !doubted.contains(rule)).forEach(rule -> onVerdict(rule, ends));
+      weighed.stream()
+          .filter(rule -> !doubted.contains(rule))
+          .forEach(rule -> onVerdict(rule, ends));
     }
   }
 
@@ -71,7 +73,8 @@ final class WindowAudit {
       Span own = environment.judgedBy(rule, young, lane.context().nowMs());
       if (!own.isEmpty() && (after == null || !after.contains(own))) {
         throw new AssertionError(
-            "%s owed %s, and has kept or decided only %s".formatted(rule.rule().name(), own, after));
+            "%s owed %s, and has kept or decided only %s"
+                .formatted(rule.rule().name(), own, after));
       }
     }
   }

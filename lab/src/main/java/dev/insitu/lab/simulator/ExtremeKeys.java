@@ -30,7 +30,12 @@ final class ExtremeKeys {
   private final boolean hasManyKeys;
 
   /** With {@code hasManyHits}, there is always a costly key, and it goes far past its threshold. */
-  ExtremeKeys(SplittableRandom random, List<String> sites, long spanMs, boolean extended, boolean hasManyHits) {
+  ExtremeKeys(
+      SplittableRandom random,
+      List<String> sites,
+      long spanMs,
+      boolean extended,
+      boolean hasManyHits) {
     this.random = random;
     this.sites = sites;
     this.values = RandomRules.of(random, sites, spanMs, extended);

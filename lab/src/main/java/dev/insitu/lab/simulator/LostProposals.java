@@ -17,12 +17,21 @@ final class LostProposals {
   private LostProposals() {}
 
   /** The last failure is over by {@code untilMs} of simulated time. The clock is the history's. */
-  static void start(World world, SplittableRandom random, History history, LongSupplier clock, long untilMs, Consumer<String> diary) {
+  static void start(
+      World world,
+      SplittableRandom random,
+      History history,
+      LongSupplier clock,
+      long untilMs,
+      Consumer<String> diary) {
     int slowdown = 8 << random.nextInt(5);
     world.coordinators.forEach(machine -> machine.backgroundSlowdown = slowdown);
-    world.timeline.after(untilMs, () -> world.coordinators.forEach(machine -> machine.backgroundSlowdown = 1));
+    world.timeline.after(
+        untilMs, () -> world.coordinators.forEach(machine -> machine.backgroundSlowdown = 1));
     long calmMs = untilMs / random.nextInt(4, 20);
-    for (long atMs = random.nextLong(calmMs); atMs + LONGEST_MS < untilMs; atMs += LONGEST_MS + random.nextLong(calmMs)) {
+    for (long atMs = random.nextLong(calmMs);
+        atMs + LONGEST_MS < untilMs;
+        atMs += LONGEST_MS + random.nextLong(calmMs)) {
       long lastsMs = random.nextLong(100, LONGEST_MS);
       world.timeline.after(
           atMs,

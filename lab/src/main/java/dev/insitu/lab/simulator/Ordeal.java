@@ -139,8 +139,12 @@ public final class Ordeal {
     this.breaksLinks = seed / FIRST_BROKEN_LINK_SEED == 1 || isFullRange && forRange.nextBoolean();
     this.losesProposals = seed >= FIRST_LOST_PROPOSAL_SEED;
     this.repeatsTakeovers = seed >= FIRST_TAKEOVER_SEED && !losesProposals;
-    boolean settles = losesProposals ? seed % 2 == 1 : repeatsTakeovers ? seed % 8 >= 6 : seed >= FIRST_SETTLE_SEED;
-    boolean isLong = seed >= FIRST_SETTLE_SEED ? seed % 8 < 2 && !losesProposals : seed >= FIRST_LONG_SEED;
+    boolean settles =
+        losesProposals
+            ? seed % 2 == 1
+            : repeatsTakeovers ? seed % 8 >= 6 : seed >= FIRST_SETTLE_SEED;
+    boolean isLong =
+        seed >= FIRST_SETTLE_SEED ? seed % 8 < 2 && !losesProposals : seed >= FIRST_LONG_SEED;
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
@@ -166,7 +170,8 @@ public final class Ordeal {
         World.topology(
             sites, List.of(3, 3, 3, 6, 8).get(random.nextInt(5)), Topology.DEFAULT_BEAT_MS);
     this.extremeKeys =
-        new ExtremeKeys(new SplittableRandom(31 * seed + 17), sites, spanMs, extended, losesProposals);
+        new ExtremeKeys(
+            new SplittableRandom(31 * seed + 17), sites, spanMs, extended, losesProposals);
     this.ruleEdits = new RuleEdits(new SplittableRandom(37 * seed + 19), sites, workload, extended);
     this.keyFloods = new KeyFloods(new SplittableRandom(43 * seed + 29), sites, spanMs, extended);
     this.wideEvents = isWide ? new WideEvents(forRange.split(), sites, spanMs, extended) : null;

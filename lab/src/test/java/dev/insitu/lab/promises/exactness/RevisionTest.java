@@ -8,7 +8,11 @@ import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.SavedRecord;
+import dev.insitu.protocol.proto.SavedRecords;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -274,6 +278,39 @@ class RevisionTest {
 
     assertThat(stage.alerts()).extracting(Command.Alert::probability).containsExactly(1.0, 1.0);
     assertThat(stage.alerts().get(1).unheard()).isEmpty();
+  }
+
+  /** The log loses the alert and can't raise it again, since s1 is cut off by then. */
+  @Test
+  void anAlertFromABackupIsRevised() {
+    int copy = stage.world.alertLog.length();
+    alertAndLoseTheSecondSite();
+    List<SavedRecord> backup = stage.active().coordinator().alertLog().records().saved(0, 9, 9_999);
+    stage.restoreLog(copy);
+    stage.pass(5_000);
+    append(new Command.Restored(copy, stage.active().nowMs()));
+    // This alert takes the owner past the offset that the restored one gets.
+    long otherMs = stage.active().nowMs() - 30 * 60_000;
+    stage.call("s2", 2, 0.9, otherMs);
+    stage.pass(5_000);
+
+    append(
+        new Command.Envelope(
+            CommandBody.newBuilder()
+                .setRestoreRecords(SavedRecords.newBuilder().addAllRecords(backup))
+                .build()));
+    stage.heal("s0");
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::revision).containsExactly(false, true);
+    assertThat(stage.alerts().get(0).endMs()).isEqualTo(otherMs);
+    assertThat(stage.alerts().get(1).probability()).isCloseTo(0.972, within(1e-9));
+  }
+
+  private void append(Command command) {
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(command)));
+    stage.pass(2_000);
   }
 
   private void alertAndLoseTheSecondSite() {
