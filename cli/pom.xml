@@ -74,6 +74,7 @@
           <!-- A dozen nodes on two cores start in two thirds of the time with the plainest collector. -->
           <environmentVariables>
             <INSITU_NODE_JAVA_OPTIONS>-XX:-UseG1GC -XX:+UseSerialGC</INSITU_NODE_JAVA_OPTIONS>
+            <XDG_STATE_HOME>${project.build.directory}/state</XDG_STATE_HOME>
           </environmentVariables>
         </configuration>
       </plugin>

@@ -23,12 +23,20 @@ import java.util.stream.Stream;
 
 /** Saves batches as a site does, by a clock that a test sets, and forgets their keys as soon. */
 final class ModelSite implements AutoCloseable {
-  private static final String STREAM = "CREATE STREAM calls (n INT, note TEXT NULL);";
+  private static final String STREAM = "CREATE STREAM calls (n INT, note TEXT NULL%s);";
 
   private record Saved(ByteBuffer body, int count, long atMs) {}
 
   volatile long nowMs = System.currentTimeMillis();
   volatile boolean losesAnswers;
+
+  /** It begins to lose its answers once it has so many events. */
+  volatile int answeredEvents = Integer.MAX_VALUE;
+
+  /** Whether it takes only the first columns, while the cluster tells of more. */
+  volatile boolean isCutOff;
+
+  private volatile String stream = STREAM.formatted("");
 
   private final HttpServer server =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -53,6 +61,14 @@ final class ModelSite implements AutoCloseable {
     return events.stream().map(event -> (int) ((Value.Int) event.value(0)).number()).toList();
   }
 
+  void addColumn(String name) {
+    stream = stream.replace(");", ", " + name + " TEXT NULL);");
+  }
+
+  synchronized List<Event> events() {
+    return List.copyOf(events);
+  }
+
   synchronized List<Value> notes() {
     return events.stream().map(event -> event.value(1)).toList();
   }
@@ -63,7 +79,7 @@ final class ModelSite implements AutoCloseable {
             ? save(
                 exchange.getRequestHeaders().getFirst("Idempotency-Key"),
                 exchange.getRequestBody().readAllBytes())
-            : Map.of("streams", List.of(Map.of("text", STREAM)));
+            : Map.of("streams", List.of(Map.of("text", stream)));
     exchange.getResponseHeaders().set("Connection", "close");
     exchange.sendResponseHeaders((int) answer.getOrDefault("status", 200), 0);
     exchange.getResponseBody().write(Output.JSON.writeValueAsBytes(answer));
@@ -75,7 +91,10 @@ final class ModelSite implements AutoCloseable {
     try {
       if (!byKey.containsKey(key)) {
         List<Event> batch =
-            BatchFormat.CSV.decode(body, new Intake("s0", Script.parseStream(STREAM), nowMs, 0));
+            BatchFormat.CSV.decode(
+                body,
+                new Intake(
+                    "s0", Script.parseStream(isCutOff ? STREAM.formatted("") : stream), nowMs, 0));
         events.addAll(batch);
         byKey.put(key, new Saved(ByteBuffer.wrap(body), batch.size(), nowMs));
       }
@@ -83,7 +102,8 @@ final class ModelSite implements AutoCloseable {
       return Map.of("status", 400, "line", bad.line(), "reason", bad.reason());
     }
     Saved saved = byKey.get(key);
-    int status = losesAnswers ? 503 : saved.body().equals(ByteBuffer.wrap(body)) ? 200 : 422;
+    boolean lost = losesAnswers || events.size() >= answeredEvents;
+    int status = lost ? 503 : saved.body().equals(ByteBuffer.wrap(body)) ? 200 : 422;
     return Map.of("status", status, "site", "s0", "count", saved.count());
   }
 

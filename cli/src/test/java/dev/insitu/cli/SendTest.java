@@ -2,14 +2,10 @@ package dev.insitu.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import static java.nio.file.StandardOpenOption.APPEND;
-import static java.nio.file.StandardOpenOption.CREATE;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Value;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,39 +13,18 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.zip.GZIPOutputStream;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Each row of a file or a followed folder is saved once, or is set aside once with its reason. */
 @Timeout(200)
-class SendTest {
-  private static final String HEADER = "time,note,n\n";
-  private static final int NEVER_SECONDS = 3600;
+class SendTest extends SendFixture {
+  @Test
+  void aWholeNumberMayHaveAnExponentUnlessItMayBeRounded() throws IOException {
+    site.send("--rejects", rejects, append("a.csv", "n\n4.5E+01\n6e2\n4.55E+01\n3.85911E+11\n"));
 
-  @TempDir Path folder;
-  private Path in;
-  private Path rejects;
-  private ModelSite site;
-  private Thread watcher = new Thread();
-  private int probes;
-
-  @BeforeEach
-  void start() throws IOException {
-    site = new ModelSite(folder);
-    in = Files.createDirectory(folder.resolve("in"));
-    rejects = folder.resolve("rejects");
-  }
-
-  @AfterEach
-  void stop() throws InterruptedException {
-    stopWatching();
-    site.close();
+    assertThat(site.numbers()).containsExactly(45, 600);
+    assertThat(rejected("a.csv")).hasSize(2);
   }
 
   @Test
@@ -223,61 +198,5 @@ class SendTest {
     TestCluster.await(() -> site.numbers().contains(n));
     stopWatching();
     site.losesAnswers = false;
-  }
-
-  private void watch(int settleSeconds) throws InterruptedException {
-    stopWatching();
-    watcher =
-        new Thread(() -> site.send("--watch", in, "--rejects", rejects, "--settle", settleSeconds));
-    watcher.start();
-  }
-
-  private void stopWatching() throws InterruptedException {
-    watcher.interrupt();
-    watcher.join();
-  }
-
-  /** Once a newer file is read, the older ones have had their turn. */
-  private void awaitRound() throws Exception {
-    int probe = --probes;
-    append("probe" + probe, HEADER + ",," + probe + "\n");
-    TestCluster.await(() -> site.numbers().contains(probe));
-  }
-
-  private void assertSaved(int count) throws Exception {
-    TestCluster.await(() -> site.numbers().contains(count - 1));
-    awaitRound();
-    assertThat(site.numbers().stream().filter(n -> n >= 0).sorted().toList())
-        .isEqualTo(upTo(count));
-  }
-
-  private static List<Integer> upTo(int count) {
-    return IntStream.range(0, count).boxed().toList();
-  }
-
-  private String rows(int from, int until) {
-    return IntStream.range(from, until)
-        .mapToObj(n -> site.nowMs + ",," + n + "\n")
-        .collect(Collectors.joining());
-  }
-
-  private Path append(String name, String text) throws IOException {
-    return append(name, text.getBytes(UTF_8));
-  }
-
-  private Path append(String name, byte[] bytes) throws IOException {
-    return Files.write(in.resolve(name), bytes, CREATE, APPEND);
-  }
-
-  private List<JsonNode> rejected(String name) throws IOException {
-    return new Run(0, Files.readString(rejects.resolve(name + ".rejects.ndjson")), "").lines();
-  }
-
-  static byte[] gzip(String text) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    try (GZIPOutputStream out = new GZIPOutputStream(bytes)) {
-      out.write(text.getBytes(UTF_8));
-    }
-    return bytes.toByteArray();
   }
 }

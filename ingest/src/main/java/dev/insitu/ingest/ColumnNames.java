@@ -29,7 +29,8 @@ public final class ColumnNames {
     return plain(given).equals(plain(column));
   }
 
-  private static String plain(String name) {
+  /** The name in lower case, with only its letters and digits. */
+  public static String plain(String name) {
     StringBuilder plain = new StringBuilder(name.length());
     for (int i = 0; i < name.length(); i++) {
       if (Character.isLetterOrDigit(name.charAt(i))) {

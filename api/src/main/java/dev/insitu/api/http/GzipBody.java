@@ -1,5 +1,6 @@
 package dev.insitu.api.http;
 
+import dev.insitu.ingest.GzipMembers;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.ByteArrayInputStream;
@@ -8,7 +9,6 @@ import java.io.InputStream;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.zip.GZIPInputStream;
 
 /** Inflates bodies on a thread of its own, so that a few bytes can't hold up other requests. */
 final class GzipBody {
@@ -27,8 +27,7 @@ final class GzipBody {
   static CompletableFuture<byte[]> inflate(byte[] compressed, int mostBytes) {
     return CompletableFuture.supplyAsync(
         () -> {
-          try (InputStream plain =
-              new GZIPInputStream(new ByteArrayInputStream(compressed), 8192)) {
+          try (InputStream plain = new GzipMembers(new ByteArrayInputStream(compressed))) {
             byte[] body = plain.readNBytes(mostBytes + 1);
             if (body.length > mostBytes) {
               throw Problem.tooLarge(

@@ -81,6 +81,9 @@ class HttpServerTest {
     assertThat(postGzip(client, gzip(largest + "\n")).status()).isEqualTo(413);
     assertThat(postGzip(client, Arrays.copyOf(whole, whole.length - 1)).body())
         .contains("400", "cut short");
+    byte[] withCutMember = Arrays.copyOf(whole, whole.length + 6);
+    System.arraycopy(whole, 0, withCutMember, whole.length, 6);
+    assertThat(postGzip(client, withCutMember).body()).contains("400", "cut short");
     for (int moreThanTheBudget = 0; moreThanTheBudget < 10; moreThanTheBudget++) {
       assertThat(postGzip(client, gzip(largest)).status()).isEqualTo(200);
     }

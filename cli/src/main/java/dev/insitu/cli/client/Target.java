@@ -76,6 +76,14 @@ public final class Target {
         : fallback.isEmpty() ? List.of() : List.of(fallback.split(","));
   }
 
+  /** The cluster's folder, or else the addresses that were given. */
+  public String describe() {
+    Path folder = folder();
+    return folder == null
+        ? urls().stream().sorted().toList().toString()
+        : folder.toAbsolutePath().normalize().toString();
+  }
+
   /** Whether an option names a cluster. The environment does not count. */
   public boolean isGiven() {
     return givenFolder != null || givenUrls != null;

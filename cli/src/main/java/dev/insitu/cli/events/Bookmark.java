@@ -4,20 +4,61 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.reference.trace.Lines;
 import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How far a followed file has been read.
  *
- * @param start the checksum of its lines through the first good row, by which it is known under
- *     another name too, or 0 while it has none
+ * @param start the fingerprint of its first good row, by which it is known under another name too,
+ *     or 0 while it has none
  * @param tail a row after {@code place} that was taken without its line break, or else empty
  * @param tailSent whether that row was good
  * @param stamp the file's identity, size and date if all of it was read, or else empty
+ * @param body null in a bookmark of 0.4.0, which has no {@link LineLog}, and whose {@code start} is
+ *     the checksum of all lines through the first good row
  */
 record Bookmark(
-    String name, long start, Lines.Place place, String tail, boolean tailSent, String stamp) {
+    String name,
+    long start,
+    Lines.Place place,
+    String tail,
+    boolean tailSent,
+    String stamp,
+    @Nullable Body body) {
+
+  /**
+   * The file from its header on. A title above that may change with each export.
+   *
+   * @param lines how many of its lines were read
+   * @param startLine the one on which the first good row begins
+   * @param startText how that row begins
+   * @param generation counts the files that have had this name
+   * @param lastLocalMs decides a local time that came twice, as the clocks went back
+   */
+  record Body(long lines, long startLine, String startText, long generation, long lastLocalMs) {}
 
   String id() {
     return UUID.nameUUIDFromBytes((start + " " + name).getBytes(UTF_8)).toString();
+  }
+
+  /** The number of lines that its {@link LineLog} is sure to have. */
+  long loggedLines() {
+    return body == null ? 0 : body.lines();
+  }
+
+  long startLine() {
+    return body == null ? 0 : body.startLine();
+  }
+
+  String startText() {
+    return body == null ? "" : body.startText();
+  }
+
+  long generation() {
+    return body == null ? 0 : body.generation();
+  }
+
+  long lastLocalMs() {
+    return body == null ? 0 : body.lastLocalMs();
   }
 }

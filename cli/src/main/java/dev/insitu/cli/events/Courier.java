@@ -138,6 +138,7 @@ final class Courier implements AutoCloseable {
               rejected::add,
               output::note);
       try {
+        shipment.remembering(ledger.sentBatches(), parcel.id() + " " + from);
         for (Row row : rows) {
           shipment.add(row);
         }

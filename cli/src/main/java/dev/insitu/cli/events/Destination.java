@@ -1,6 +1,7 @@
 package dev.insitu.cli.events;
 
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -11,14 +12,20 @@ import java.util.List;
  */
 final class Destination {
   /**
+   * @param fingerprint by which {@link SentRows} knows it
    * @param index counts the rows, of all sites, that leave together
    * @param reach a batch that begins with this row ends before that index
    */
-  record Held(Row row, int index, int reach) {}
+  record Held(Row row, long fingerprint, int index, int reach) {}
 
   final String site;
+  final BatchColumns columns;
   final BatchKeys keys;
+  final SentRows sent;
   final List<Held> rows = new ArrayList<>();
+
+  /** The indexes of the waiting rows that the site has saved already. */
+  private final BitSet saved = new BitSet();
 
   /** The most rows that the site takes at once. */
   int mostRows = Integer.MAX_VALUE;
@@ -26,22 +33,43 @@ final class Destination {
   /** The site is known to refuse what is older. */
   long oldestMs = Long.MIN_VALUE;
 
-  Destination(String site, BatchKeys keys) {
+  Destination(String site, BatchColumns columns, BatchKeys keys, SentRows sent) {
     this.site = site;
+    this.columns = columns;
     this.keys = keys;
+    this.sent = sent;
   }
 
-  void add(Row row, int index) {
+  void add(Row row, long fingerprint, int index) {
     int reach = Integer.MAX_VALUE;
     if (!rows.isEmpty()) {
       int length = Integer.highestOneBit(index ^ rows.get(rows.size() - 1).index());
       reach = (index & -length) + length;
     }
-    rows.add(new Held(row, index, reach));
+    rows.add(new Held(row, fingerprint, index, reach));
   }
 
   Row row(int position) {
     return rows.get(position).row();
+  }
+
+  void markSaved(BitSet positions) {
+    saved.clear();
+    positions.stream().forEach(position -> saved.set(rows.get(position).index()));
+  }
+
+  boolean isSaved(int position) {
+    return saved.get(rows.get(position).index());
+  }
+
+  /** Whether the site lacks the row, and knows all its columns. */
+  boolean isWanted(int position) {
+    return !isSaved(position) && columns.unknownIn(row(position).text()).isEmpty();
+  }
+
+  /** Whether an earlier run got beyond this row, and so has logged all its batches up to here. */
+  boolean isBeforeSaved(int position) {
+    return position < rows.size() && rows.get(position).index() < saved.length();
   }
 
   boolean isTooOld(int position) {
@@ -52,11 +80,13 @@ final class Destination {
     return last < rows.size() && rows.get(last).index() < rows.get(first).reach();
   }
 
-  /** The next batch, without the rows before a time. */
+  /** The next batch, without the rows that are not wanted or lie before a time. */
   List<Held> pick(long fromMs, int most) {
     List<Held> batch = new ArrayList<>();
-    for (int position = 0; batch.size() < most && reaches(0, position); position++) {
-      if (row(position).timeMs() >= fromMs) {
+    for (int position = 0;
+        batch.size() < most && (reaches(0, position) || isBeforeSaved(position));
+        position++) {
+      if (row(position).timeMs() >= fromMs && isWanted(position)) {
         batch.add(rows.get(position));
       }
     }

@@ -34,7 +34,7 @@ final class FolderWatch implements Closeable {
   private static final Pattern DRAFT =
       Pattern.compile("(?is)\\..*|.*(~|\\.(tmp|temp|part|partial|filepart|crdownload))");
 
-  /** Asks the cluster for the stream, which may have gained a column. */
+  /** Asks the cluster for the stream, which may have gained a column, until it answers. */
   interface Streams {
     Schema fetch() throws IOException, InterruptedException;
   }
@@ -146,6 +146,14 @@ final class FolderWatch implements Closeable {
     if (parcel == null) {
       return false;
     }
+    if (file.leavesOutColumns()) {
+      // Asked after the rows were read, so the answer has any column that their writer knew of.
+      courier.await();
+      if (refreshStream()) {
+        file.rewind();
+        return false;
+      }
+    }
     courier.deliver(parcel);
     refusals.remove(file);
     for (FollowedFile other : files.values()) {
@@ -159,10 +167,12 @@ final class FolderWatch implements Closeable {
   private @Nullable Parcel read(FollowedFile file) throws IOException, InterruptedException {
     if (!file.isOpen()) {
       courier.await();
-      refreshStream();
+      if (!streamIsFresh) {
+        refreshStream();
+      }
     }
     try {
-      return file.read(reading, ledger.bookmarks());
+      return file.read(reading, ledger);
     } catch (NoSuchFileException renamed) {
       file.close();
     } catch (IOException | UncheckedIOException unreadable) {
@@ -175,17 +185,18 @@ final class FolderWatch implements Closeable {
     return null;
   }
 
-  private void refreshStream() throws InterruptedException {
-    if (streamIsFresh) {
-      return;
-    }
+  /** Returns whether the stream has changed. The open files are then opened anew. */
+  private boolean refreshStream() throws IOException, InterruptedException {
     streamIsFresh = true;
-    try {
-      reading =
-          new OpenFile.Reading(streams.fetch(), reading.form(), reading.maker(), reading.notes());
-    } catch (IOException unreachable) {
-      // The stream is then as it was last seen.
+    Schema stream = streams.fetch();
+    if (stream.equals(reading.stream())) {
+      return false;
     }
+    reading = new OpenFile.Reading(stream, reading.form(), reading.maker(), reading.notes());
+    for (FollowedFile file : files.values()) {
+      file.close();
+    }
+    return true;
   }
 
   private void refuse(FollowedFile file, Exception failure)

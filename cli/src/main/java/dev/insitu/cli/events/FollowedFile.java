@@ -16,6 +16,7 @@ final class FollowedFile implements Closeable {
   private boolean hasGrown;
   private boolean settled;
   private long start;
+  private boolean leavesOutColumns;
   private @Nullable OpenFile open;
 
   /** The stamp under which there was nothing more to read. */
@@ -33,7 +34,8 @@ final class FollowedFile implements Closeable {
     this.stamp = stamp;
     this.settle = settle;
     for (Bookmark bookmark : bookmarks) {
-      if (bookmark.stamp().equals(stamp)) {
+      // A file with a bookmark of 0.4.0 is opened once, so that its lines are logged.
+      if (bookmark.stamp().equals(stamp) && bookmark.body() != null) {
         readStamp = stamp;
         start = bookmark.start();
       }
@@ -41,7 +43,7 @@ final class FollowedFile implements Closeable {
   }
 
   String name() {
-    return String.valueOf(path.getFileName());
+    return FileNames.of(path);
   }
 
   /** As in {@link Bookmark}. */
@@ -50,8 +52,9 @@ final class FollowedFile implements Closeable {
   }
 
   void onSeen(String latestStamp) throws IOException {
-    if (!latestStamp.equals(stamp)) {
+    if (!latestStamp.equals(stamp) || (open != null && !isDue() && open.bytes().hasMore())) {
       stamp = latestStamp;
+      readStamp = "";
       changedNanos = System.nanoTime();
       hasGrown = true;
       settled = false;
@@ -66,6 +69,17 @@ final class FollowedFile implements Closeable {
     return !readStamp.equals(stamp);
   }
 
+  /** Whether the last parcel may lack values, because the stream had no columns for them. */
+  boolean leavesOutColumns() {
+    return leavesOutColumns;
+  }
+
+  /** Has it read again from its bookmark, as its last parcel was not sent. */
+  void rewind() throws IOException {
+    readStamp = "";
+    close();
+  }
+
   boolean isOpen() {
     return open != null;
   }
@@ -73,14 +87,13 @@ final class FollowedFile implements Closeable {
   /**
    * Null if there is nothing new. After a failure, {@link #close} or {@link #giveUp} must follow.
    */
-  @Nullable Parcel read(OpenFile.Reading reading, Collection<Bookmark> bookmarks)
-      throws IOException {
-    if (open != null && open.wasOverwritten()) {
+  @Nullable Parcel read(OpenFile.Reading reading, Ledger ledger) throws IOException {
+    if (open != null && open.bytes().wasOverwritten()) {
       close();
       return null;
     }
     if (open == null) {
-      open = OpenFile.open(path, reading, settled, bookmarks);
+      open = OpenFile.open(path, reading, settled, ledger);
     }
     OpenFile file = open;
     if (file == null) {
@@ -90,12 +103,13 @@ final class FollowedFile implements Closeable {
     }
     start = file.start();
     Parcel parcel = file.read(stamp);
-    if (file.wasOverwritten()) {
+    leavesOutColumns = file.leavesOutColumns();
+    if (file.bytes().wasOverwritten()) {
       close();
     } else if (file.isAtEnd()) {
       readStamp = stamp;
       unfinished = file.isUnfinished();
-      if (!hasGrown || !file.canReadOn()) {
+      if (!(hasGrown || file.bytes().hasRoomLeft()) || !file.canReadOn()) {
         close();
       }
     }

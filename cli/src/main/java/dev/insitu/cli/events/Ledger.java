@@ -7,18 +7,20 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import dev.insitu.cli.Output;
+import dev.insitu.host.Folders;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
@@ -27,6 +29,8 @@ import java.util.stream.Collectors;
  */
 final class Ledger implements Closeable {
   private static final String BOOKMARK = ".bookmark";
+  private static final String LINES = ".lines";
+  private static final String VERSION = ".version";
 
   /**
    * @param rejectsBytes where its rejected rows go in the file that holds them
@@ -36,6 +40,7 @@ final class Ledger implements Closeable {
   private final Path rejects;
   private final Path folder;
   private final Path outbox;
+  private final Path batches;
   private final FileChannel lock;
   private final Map<String, Bookmark> bookmarks = new HashMap<>();
 
@@ -43,22 +48,72 @@ final class Ledger implements Closeable {
     this.rejects = rejects;
     folder = Files.createDirectories(rejects.resolve(".insitu-watch"));
     outbox = folder.resolve("outbox");
+    batches = Files.createDirectories(folder.resolve("batches"));
     lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
-    if (lock.tryLock() == null) {
+    try {
+      load();
+    } catch (IOException | RuntimeException failure) {
       lock.close();
+      throw failure;
+    }
+  }
+
+  private void load() throws IOException {
+    if (lock.tryLock() == null) {
       throw new IOException("another 'insitu send --watch' uses " + rejects);
     }
-    sync(rejects);
+    Disk.sync(rejects);
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + BOOKMARK)) {
       for (Path file : files) {
         Bookmark bookmark = read(file, Bookmark.class);
         bookmarks.put(bookmark.id(), bookmark);
       }
     }
+    removeLeftovers();
+  }
+
+  /** Removes the files whose bookmarks were forgotten, or never entered because of a kill. */
+  private void removeLeftovers() throws IOException {
+    Set<Path> needed = new HashSet<>();
+    bookmarks().forEach(bookmark -> needed.add(linesFileOf(bookmark)));
+    unfinished().ifPresent(outgoing -> needed.add(linesFileOf(outgoing.parcel().bookmark())));
+    for (Path file : Folders.list(folder)) {
+      if ((file.toString().endsWith(LINES) && !needed.contains(file))
+          || (file.toString().endsWith(VERSION)
+              && !bookmarks.containsKey(Files.readString(file)))) {
+        Files.delete(file);
+      }
+    }
   }
 
   Collection<Bookmark> bookmarks() {
     return bookmarks.values();
+  }
+
+  LineLog linesOf(Bookmark bookmark) {
+    return new LineLog(linesFileOf(bookmark));
+  }
+
+  /** With the generation in its name, a new file's log never overwrites one that still counts. */
+  private Path linesFileOf(Bookmark bookmark) {
+    return folder.resolve(bookmark.id() + "-" + bookmark.generation() + LINES);
+  }
+
+  /** Notes that a file with another first row is a changed version of the bookmark's file. */
+  void onChangedVersion(long start, Bookmark original) throws IOException {
+    if (originalOf(start).isEmpty()) {
+      replace(folder.resolve(start + VERSION), original.id().getBytes(UTF_8));
+    }
+  }
+
+  Optional<Bookmark> originalOf(long start) throws IOException {
+    Path note = folder.resolve(start + VERSION);
+    return Optional.ofNullable(Files.exists(note) ? bookmarks.get(Files.readString(note)) : null);
+  }
+
+  /** What was sent of the parcel that is under way. */
+  SentFiles sentBatches() throws IOException {
+    return SentFiles.in(batches);
   }
 
   Optional<Outgoing> unfinished() throws IOException {
@@ -71,28 +126,36 @@ final class Ledger implements Closeable {
   }
 
   Outgoing begin(Parcel parcel, byte[] encoded) throws IOException {
-    Outgoing outgoing = new Outgoing(parcel, rejectsOf(parcel).toFile().length());
+    Outgoing outgoing = new Outgoing(parcel, Disk.sizeOf(rejectsOf(parcel)));
     String start = "{\"rejects_bytes\":" + outgoing.rejectsBytes() + ",\"parcel\":";
     replace(outbox, start.getBytes(UTF_8), encoded, "}".getBytes(UTF_8));
+    // Only now is the last parcel's outbox sure to be gone from the disk.
+    for (Path log : Folders.list(batches)) {
+      Files.delete(log);
+    }
     return outgoing;
   }
 
   void finish(Outgoing outgoing, List<Reject> rejected) throws IOException {
     Path aside = rejectsOf(outgoing.parcel());
-    if (!rejected.isEmpty() || aside.toFile().length() > outgoing.rejectsBytes()) {
+    if (!rejected.isEmpty() || Disk.sizeOf(aside) > outgoing.rejectsBytes()) {
       String lines = rejected.stream().map(Reject::toLine).collect(Collectors.joining());
-      writeFrom(outgoing.rejectsBytes(), aside, lines.getBytes(UTF_8));
-      sync(rejects);
+      Disk.writeFrom(outgoing.rejectsBytes(), aside, lines.getBytes(UTF_8));
+      Disk.syncWithFolder(aside);
     }
     Bookmark bookmark = outgoing.parcel().bookmark();
     Files.deleteIfExists(refusalOf(bookmark.name()));
     replace(folder.resolve(bookmark.id() + BOOKMARK), Output.JSON.writeValueAsBytes(bookmark));
-    bookmarks.put(bookmark.id(), bookmark);
+    Bookmark replaced = bookmarks.put(bookmark.id(), bookmark);
+    if (replaced != null && replaced.generation() != bookmark.generation()) {
+      Files.deleteIfExists(linesFileOf(replaced));
+    }
     Files.delete(outbox);
   }
 
   void forget(Bookmark bookmark) throws IOException {
     Files.deleteIfExists(folder.resolve(bookmark.id() + BOOKMARK));
+    Files.deleteIfExists(linesFileOf(bookmark));
     bookmarks.remove(bookmark.id());
   }
 
@@ -102,7 +165,7 @@ final class Ledger implements Closeable {
   }
 
   private Path refusalOf(String name) {
-    return rejects.resolve(name + ".refused.txt");
+    return FileNames.in(rejects, name, ".refused.txt");
   }
 
   private Path rejectsOf(Parcel parcel) {
@@ -119,25 +182,10 @@ final class Ledger implements Closeable {
 
   private void replace(Path file, byte[]... parts) throws IOException {
     Path draft = folder.resolve("draft");
-    writeFrom(0, draft, parts);
+    Disk.writeFrom(0, draft, parts);
+    Disk.sync(draft);
     Files.move(draft, file, ATOMIC_MOVE);
-    sync(folder);
-  }
-
-  private static void writeFrom(long offset, Path file, byte[]... parts) throws IOException {
-    try (FileChannel channel = FileChannel.open(file, CREATE, WRITE)) {
-      channel.truncate(offset).position(channel.size());
-      for (byte[] part : parts) {
-        Channels.newOutputStream(channel).write(part);
-      }
-      channel.force(false);
-    }
-  }
-
-  private static void sync(Path directory) throws IOException {
-    try (FileChannel channel = FileChannel.open(directory)) {
-      channel.force(true);
-    }
+    Disk.sync(folder);
   }
 
   @Override

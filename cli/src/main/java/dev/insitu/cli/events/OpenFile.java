@@ -7,12 +7,9 @@ import dev.insitu.reference.trace.TraceException;
 import dev.insitu.rules.Schema;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.UUID;
@@ -23,120 +20,101 @@ import org.jspecify.annotations.Nullable;
 final class OpenFile implements Closeable {
   private static final int MOST_ROWS = 20_000;
   private static final int MOST_CHARACTERS = 2 << 20;
-  private static final int COMPARED_BYTES = 1024;
 
   /** How the files are read. */
   record Reading(Schema stream, FileForm form, RowMaker maker, Consumer<String> notes) {}
 
-  private final Path path;
   private final FileChannel channel;
   private final Reading reading;
   private final boolean complete;
-  private EventFile rows;
+  private final WrittenBytes bytes;
+  private final EventFile rows;
+  private final LineLog.Writer log;
+  private final boolean behind;
   private Bookmark bookmark;
+  private boolean isEntered;
   private boolean atEnd;
 
-  // The last bytes that were read. If they change, the file was written anew in place.
-  private long readBytes;
-  private ByteBuffer lastBytes = ByteBuffer.allocate(0);
+  /** Why no more can be read. It is thrown once the rows before it have left. */
+  private @Nullable TraceException damage;
 
-  private OpenFile(Path path, FileChannel channel, Reading reading, boolean complete)
+  /** A file that can be read from its top any number of times. */
+  private record Source(
+      Path path, FileChannel channel, Reading reading, boolean complete, long soundBytes) {
+
+    EventFile read(WrittenBytes bytes, Consumer<String> notes) throws IOException {
+      Lines lines = Lines.open(path.toString(), bytes, soundBytes);
+      lines.follow(!complete);
+      lines.keepTaken();
+      EventFile rows = EventFile.open(lines, reading.stream(), reading.form(), notes);
+      reading.maker().checkHeader(rows);
+      return rows;
+    }
+  }
+
+  private OpenFile(Source source, Recognition.Resumption resumption, Ledger ledger)
       throws IOException {
-    this.path = path;
-    this.channel = channel;
-    this.reading = reading;
-    this.complete = complete;
-    rows = fromTheTop(note -> {});
-    reading.maker().checkHeader(rows);
-    bookmark =
-        new Bookmark(
-            String.valueOf(path.getFileName()), startOf(rows), Lines.Place.START, "", false, "");
+    channel = source.channel();
+    reading = source.reading();
+    complete = source.complete();
+    behind = resumption.behind();
+    bookmark = resumption.from();
+    bytes = new WrittenBytes(channel, complete);
+    rows = source.read(bytes, reading.notes());
+    log = ledger.linesOf(bookmark).writerAfter(resumption.loggedLines());
+    rows.times().resumeAfter(bookmark.lastLocalMs());
+    long lines = rows.titleLines() + bookmark.loggedLines();
+    do {
+      logTakenLines();
+    } while (rows.lines().place().lines() < lines && rows.skipLine());
+    bookmark = bookmarkAt(rows.lines().place(), bookmark.tail(), bookmark.tailSent(), "");
+    isEntered = resumption.loggedLines() == bookmark.loggedLines();
+    if (!resumption.original().equals(bookmark.name()) && !isEntered) {
+      reading
+          .notes()
+          .accept(
+              "%s: its first %,d lines were read already, in %s"
+                  .formatted(source.path(), lines, resumption.original()));
+    }
   }
 
   /**
-   * Null if it may be an unfinished copy of a file that was read further.
+   * Null if the file must grow or settle before it can be told from one that was read further.
    *
    * @param complete whether the file's writer is taken to have finished
    */
-  static @Nullable OpenFile open(
-      Path path, Reading reading, boolean complete, Collection<Bookmark> bookmarks)
+  static @Nullable OpenFile open(Path path, Reading reading, boolean complete, Ledger ledger)
       throws IOException {
     FileChannel channel = FileChannel.open(path);
-    boolean resumed = false;
+    OpenFile file = null;
     try {
-      OpenFile file = new OpenFile(path, channel, reading, complete);
-      resumed = file.resume(bookmarks);
-      return resumed ? file : null;
+      long soundBytes = Lines.soundBytes(new WrittenBytes(channel, complete));
+      file = resume(new Source(path, channel, reading, complete, soundBytes), ledger);
+      return file;
     } finally {
-      if (!resumed) {
+      if (file == null) {
         channel.close();
       }
     }
   }
 
-  private EventFile fromTheTop(Consumer<String> notes) throws IOException {
-    Lines lines = Lines.open(path.toString(), Channels.newInputStream(channel.position(0)));
-    lines.follow(!complete);
-    return EventFile.open(lines, reading.stream(), reading.form(), notes);
-  }
-
-  private static long startOf(EventFile rows) {
-    while (true) {
-      try {
-        if (!rows.advance()) {
-          return 0;
-        }
-        rows.appendCells(new StringBuilder(), true);
-        return rows.lines().place().checksum();
-      } catch (TraceException.BadRow notTelling) {
-        // A row of units, say, would be the same in every file.
+  private static @Nullable OpenFile resume(Source source, Ledger ledger) throws IOException {
+    List<WrittenBytes> passes = new ArrayList<>();
+    Recognition.Top top =
+        () -> {
+          WrittenBytes pass = new WrittenBytes(source.channel(), source.complete());
+          passes.add(pass);
+          return source.read(pass, note -> {});
+        };
+    Recognition.Resumption resumption =
+        new Recognition(source.path(), top, ledger, source.complete()).resumption();
+    OpenFile file = resumption == null ? null : new OpenFile(source, resumption, ledger);
+    for (WrittenBytes pass : passes) {
+      if (pass.wasOverwritten()) {
+        return null;
       }
     }
-  }
-
-  private boolean resume(Collection<Bookmark> bookmarks) throws IOException {
-    List<Bookmark> candidates =
-        bookmarks.stream()
-            .filter(it -> hasSameStart(it) || it.name().equals(bookmark.name()))
-            .sorted(
-                Comparator.<Bookmark>comparingLong(it -> it.place().lines())
-                    .thenComparing(this::hasSameStart)
-                    .thenComparing(Bookmark::tail))
-            .toList();
-    rows = fromTheTop(note -> {});
-    Bookmark furthest = bookmark;
-    boolean knownByName = false;
-    for (Bookmark candidate : candidates) {
-      boolean own = hasSameStart(candidate) && candidate.name().equals(bookmark.name());
-      boolean longEnough = rows.lines().skipTo(candidate.place());
-      if (rows.lines().place().equals(candidate.place())) {
-        furthest = candidate;
-        knownByName |= own;
-      } else if (!longEnough && !complete && !knownByName && hasSameStart(candidate)) {
-        return false;
-      } else if (own) {
-        throw new IllegalArgumentException(
-            ("%s has changed within the %,d lines that were read already; put the rows that are"
-                    + " new or mended in a file of their own")
-                .formatted(path, candidate.place().lines()));
-      }
-    }
-    rows = fromTheTop(reading.notes());
-    rows.lines().skipTo(furthest.place());
-    bookmark = bookmarkAt(rows.lines().place(), furthest.tail(), furthest.tailSent(), "");
-    if (!furthest.name().equals(bookmark.name())) {
-      reading
-          .notes()
-          .accept(
-              "%s: its first %,d lines were read already, in %s"
-                  .formatted(path, furthest.place().lines(), furthest.name()));
-    }
-    noteBytesRead();
-    return true;
-  }
-
-  private boolean hasSameStart(Bookmark other) {
-    return other.start() == start() && start() != 0;
+    return file;
   }
 
   long start() {
@@ -148,43 +126,53 @@ final class OpenFile implements Closeable {
     return atEnd;
   }
 
-  /** Whether it ends in a part of a row, or of its compressed data. */
-  boolean isUnfinished() {
-    return rows.lines().hasRest();
+  /** Whether it ends in a part of a row or of its compressed data, or has room left to fill. */
+  boolean isUnfinished() throws IOException {
+    return behind ? !complete : rows.lines().hasRest() || (!complete && bytes.hasRoomLeft());
   }
 
   /** Whether it will find what is added after its end. */
   boolean canReadOn() {
-    return !complete && !rows.lines().isCompressed() && start() != 0;
+    return !complete && !behind && !rows.lines().isCompressed() && start() != 0;
   }
 
-  boolean wasOverwritten() throws IOException {
-    return !bytesBefore(readBytes).equals(lastBytes);
+  WrittenBytes bytes() {
+    return bytes;
   }
 
-  /** Null if there is nothing new, or if the file {@link #wasOverwritten}. */
+  boolean leavesOutColumns() {
+    return rows.leavesOutColumns();
+  }
+
+  /** Null if there is nothing new, or if the file was overwritten. */
   @Nullable Parcel read(String stamp) throws IOException {
+    if (damage != null) {
+      throw damage;
+    }
     List<Row> good = new ArrayList<>();
     List<Reject> bad = new ArrayList<>();
     Bookmark before = bookmark;
     long characters = 0;
-    atEnd = false;
-    for (int count = 0; !atEnd && count < MOST_ROWS && characters < MOST_CHARACTERS; count++) {
-      atEnd = !readRow(good, bad);
-      characters += rows.written().length();
+    atEnd = behind;
+    try {
+      for (int count = 0; !atEnd && count < MOST_ROWS && characters < MOST_CHARACTERS; count++) {
+        atEnd = !readRow(good, bad);
+        characters += rows.written().length();
+      }
+    } catch (TraceException unreadable) {
+      damage = unreadable;
     }
     boolean whole = atEnd && !isUnfinished();
     bookmark =
         bookmarkAt(bookmark.place(), bookmark.tail(), bookmark.tailSent(), whole ? stamp : "");
-    if (wasOverwritten()) {
+    if (bytes.wasOverwritten() || (isEntered && bookmark.equals(before))) {
       return null;
     }
-    noteBytesRead();
+    log.sync();
+    isEntered = true;
     good.sort(Comparator.comparingLong(row -> row.timed() ? row.timeMs() : Long.MIN_VALUE));
     String id = UUID.randomUUID().toString();
-    return bookmark.equals(before)
-        ? null
-        : new Parcel(id, System.currentTimeMillis(), RowMaker.headerOf(rows), good, bad, bookmark);
+    return new Parcel(id, System.currentTimeMillis(), RowMaker.headerOf(rows), good, bad, bookmark);
   }
 
   private boolean readRow(List<Row> good, List<Reject> bad) throws IOException {
@@ -198,6 +186,11 @@ final class OpenFile implements Closeable {
     } catch (TraceException.BadRow refused) {
       mistake = refused.reason();
     }
+    if (row != null && start() == 0) {
+      // The first good row has only just been written, and may be that of a known file.
+      return false;
+    }
+    logTakenLines();
     String written = rows.written();
     boolean sent = bookmark.tailSent() && written.startsWith(bookmark.tail());
     if (!written.equals(bookmark.tail())) {
@@ -218,19 +211,19 @@ final class OpenFile implements Closeable {
     return true;
   }
 
+  private void logTakenLines() {
+    rows.lines().drainTaken(rows.titleLines(), log::add);
+  }
+
   private Bookmark bookmarkAt(Lines.Place place, String tail, boolean tailSent, String stamp) {
-    return new Bookmark(bookmark.name(), start(), place, tail, tailSent, stamp);
-  }
-
-  private void noteBytesRead() throws IOException {
-    readBytes = channel.position();
-    lastBytes = bytesBefore(readBytes);
-  }
-
-  private ByteBuffer bytesBefore(long end) throws IOException {
-    ByteBuffer bytes = ByteBuffer.allocate((int) Math.min(end, COMPARED_BYTES));
-    channel.read(bytes, end - bytes.capacity());
-    return bytes.flip();
+    Bookmark.Body body =
+        new Bookmark.Body(
+            place.lines() - rows.titleLines(),
+            bookmark.startLine(),
+            bookmark.startText(),
+            bookmark.generation(),
+            rows.times().lastLocalMs());
+    return new Bookmark(bookmark.name(), start(), place, tail, tailSent, stamp, body);
   }
 
   @Override

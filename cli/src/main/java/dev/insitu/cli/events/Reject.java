@@ -7,7 +7,7 @@ import java.nio.file.Path;
 record Reject(long line, String reason, String row) {
   /** Where the rows of a file with this name are set aside. */
   static Path fileFor(Path folder, String name) {
-    return folder.resolve(name + ".rejects.ndjson");
+    return FileNames.in(folder, name, ".rejects.ndjson");
   }
 
   String toLine() {

@@ -128,11 +128,13 @@ public final class SendCommand implements Callable<Integer> {
       long shiftMs = endNow ? shiftToNowMs(stream, form) : 0;
       RowMaker maker =
           new RowMaker(new Sites(target, stream.name()), onlySite, shiftMs, rejects != null);
+      SentFiles sent =
+          endNow ? SentFiles.none() : SentFiles.ofUser(System.getenv(), rejects, output::note);
       for (Path file : files) {
         tally.begin(Lines.nameOf(file));
         try (EventFile rows = EventFile.open(open(file), stream, form, output::note);
             Progress progress = new Progress("send", sizeOf(file, rows) >> 20, " MB")) {
-          send(rows, maker, tally, progress);
+          send(rows, pathOf(file), maker, sent, tally, progress);
         }
       }
     } catch (IOException | RuntimeException thrown) {
@@ -150,17 +152,20 @@ public final class SendCommand implements Callable<Integer> {
     return Lines.isRereadable(file) && !rows.lines().isCompressed() ? Files.size(file) : -1;
   }
 
-  private void send(EventFile rows, RowMaker maker, Tally tally, Progress progress)
+  /** All pipes count as one, since a shell numbers them as it likes. */
+  private static String pathOf(Path file) {
+    return Lines.isRereadable(file) ? file.toAbsolutePath().normalize().toString() : "-";
+  }
+
+  private void send(
+      EventFile rows, String path, RowMaker maker, SentFiles sent, Tally tally, Progress progress)
       throws IOException, InterruptedException {
     maker.checkHeader(rows);
+    String header = RowMaker.headerOf(rows);
     Shipment shipment =
-        new Shipment(
-            rows.lines().source(),
-            maker.sites(),
-            RowMaker.headerOf(rows),
-            null,
-            tally,
-            output::note);
+        new Shipment(rows.lines().source(), maker.sites(), header, null, tally, output::note)
+            .remembering(sent, path);
+    Map<Long, SentFiles.UnendedRow> unended = sent.unendedRowsOf(path);
     for (long characters = 0; ; characters += rows.written().length() + 1) {
       progress.reach(characters >> 20);
       try {
@@ -170,7 +175,15 @@ public final class SendCommand implements Callable<Integer> {
         Row row = maker.of(rows);
         if (row != null) {
           noteIfUntimed(row, rows);
-          shipment.add(row);
+          SentFiles.UnendedRow cut = unended.get(row.line());
+          long fingerprint = Fingerprints.of(row.timeMs() + " " + rows.content());
+          if (cut != null && cut.isStartOf(row)) {
+            shipment.addGrown(row, cut);
+            continue;
+          } else if (rows.lines().isInLastLine() && row.timed()) {
+            sent.onUnended(path, row, fingerprint);
+          }
+          shipment.add(row, fingerprint);
         }
       } catch (TraceException.BadRow bad) {
         if (rejects == null) {
@@ -201,7 +214,7 @@ public final class SendCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--rejects must be another folder than --watch");
     }
     try (Ledger ledger = new Ledger(rejects)) {
-      Schema stream = awaitStream(form);
+      Schema stream = awaitStream(form, onlySite == null ? form.site() : onlySite);
       streamName = stream.name();
       Sites sites = new Sites(target, stream.name());
       RowMaker maker = new RowMaker(sites, onlySite, 0, true);
@@ -211,7 +224,7 @@ public final class SendCommand implements Callable<Integer> {
                   folder,
                   Duration.ofSeconds(settleSeconds),
                   new OpenFile.Reading(stream, form, maker, output::note),
-                  () -> stream(form),
+                  () -> awaitStream(form, null),
                   ledger,
                   courier)) {
         output.note("following " + folder);
@@ -220,19 +233,25 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  /** A slip in the options must stop it now, or it would set every row aside. */
-  private Schema awaitStream(FileForm form) throws IOException, InterruptedException {
+  /**
+   * @param site is confirmed too, as a slip in its name would have every row set aside
+   */
+  private Schema awaitStream(FileForm form, @Nullable String site)
+      throws IOException, InterruptedException {
     nodes(form);
     while (true) {
       try {
         Schema stream = stream(form);
-        String site = onlySite == null ? form.site() : onlySite;
         if (site != null) {
           new Sites(target, stream.name()).confirm(site);
         }
         return stream;
       } catch (IOException unreachable) {
         output.note("warning: " + Failures.describe(unreachable) + "; trying again");
+        if (form.site() == null && target.isLocal()) {
+          // Sites go on saving without the coordinators, and know the stream too.
+          nodes = target.allNodes();
+        }
         Thread.sleep(Courier.RETRY_PAUSE_MS);
       }
     }

@@ -7,7 +7,9 @@ import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,14 +21,16 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of one file on their way to sites. Each batch is saved once however often it is tried,
- * and so is a file with times however often it is sent: see {@link BatchKeys}. All sites' batches
- * leave together, to stay near time order. Rows that are too old are passed over.
+ * and so is a file with times however often it is sent: see {@link SentRows} and {@link BatchKeys}.
+ * All sites' batches leave together, to stay near time order. Rows that are too old are passed
+ * over.
  */
 final class Shipment {
   static final int MOST_ROWS = 5_000;
   private static final int MOST_CHARACTERS = 1 << 20;
   private static final int BAD_BATCH = 400;
   private static final int KEY_IS_TAKEN = 422;
+  private static final int KEY_OF_ANOTHER_FILE = -1;
   private static final Pattern TOO_OLD =
       Pattern.compile("time -?\\d+ is too old: over an hour before now, (\\d+) .*");
 
@@ -48,6 +52,11 @@ final class Shipment {
   /** Events that are dated by their arrival are new ones in every run. */
   private final String run;
 
+  private final long runFingerprint;
+
+  private final Map<Long, String> sentAs = new HashMap<>();
+  private SentFiles sentFiles = SentFiles.none();
+  private String path = "";
   private long heldCharacters;
   private int heldRows;
 
@@ -69,20 +78,44 @@ final class Shipment {
     this.listener = listener;
     this.notes = notes;
     this.run = parcel == null ? UUID.randomUUID().toString() : parcel;
+    this.runFingerprint = Fingerprints.of(run);
   }
 
+  /** Has it log its batches, and pass over the rows that were saved from this path before. */
+  Shipment remembering(SentFiles sentFiles, String path) {
+    this.sentFiles = sentFiles;
+    this.path = path;
+    return this;
+  }
+
+  /** Adds a row that is known by its place in the parcel. */
   void add(Row row) throws IOException, InterruptedException {
+    add(row, runFingerprint + row.line());
+  }
+
+  void add(Row row, long fingerprint) throws IOException, InterruptedException {
     Destination to = destinations.get(row.site());
     if (to == null) {
       checkSite(row);
-      to = new Destination(row.site(), new BatchKeys(sites.path() + header));
+      to =
+          new Destination(
+              row.site(),
+              new BatchColumns(header),
+              new BatchKeys(sites.path() + header),
+              new SentRows(sentFiles, path, sites, row.site()));
       destinations.put(row.site(), to);
     }
-    to.add(row, heldRows);
+    to.add(row, fingerprint, heldRows);
     heldCharacters += row.text().length();
     if (++heldRows == MOST_ROWS || heldCharacters >= MOST_CHARACTERS) {
       flush();
     }
+  }
+
+  /** Adds a row that is known by its beginning, and is rejected if that was saved. */
+  void addGrown(Row row, SentFiles.UnendedRow cut) throws IOException, InterruptedException {
+    sentAs.put(row.line(), row.written().substring(0, cut.length()));
+    add(row, cut.fingerprint());
   }
 
   private void checkSite(Row row) throws IOException {
@@ -98,6 +131,8 @@ final class Shipment {
   /** Sends the rows that wait. */
   void flush() throws IOException, InterruptedException {
     for (Destination to : destinations.values()) {
+      boolean logged = hasTimes(to) || (parcel != null && !to.rows.isEmpty());
+      to.markSaved(logged ? to.sent.findSaved(to.rows) : new BitSet());
       while (!to.rows.isEmpty()) {
         List<Held> done = to.rows.subList(0, settleFirstRows(to));
         done.forEach(held -> to.keys.pass(held.row().text()));
@@ -109,14 +144,27 @@ final class Shipment {
     heldCharacters = 0;
   }
 
+  private static boolean hasTimes(Destination to) {
+    return to.rows.stream().anyMatch(held -> held.row().timed());
+  }
+
   /** Returns how many of the waiting rows are saved or rejected now. */
   private int settleFirstRows(Destination to) throws IOException, InterruptedException {
-    boolean repeatable = parcel == null && to.rows.stream().anyMatch(held -> held.row().timed());
+    int known = 0;
+    while (known < to.rows.size()
+        && (!to.isWanted(known) || (to.isBeforeSaved(known) && to.isTooOld(known)))) {
+      passOver(to, known++);
+    }
+    if (known > 0) {
+      return known;
+    }
+    boolean repeatable = parcel == null && hasTimes(to);
     for (int variant = 0; ; variant++) {
-      String key = to.keys.next(to.row(0).text(), (repeatable ? "" : run) + " " + variant);
+      String key =
+          to.keys.next(to.row(0).text(), (repeatable ? to.sent.salt() : run) + " " + variant);
       int count = settleUnder(key, to);
-      if (count > 0) {
-        if (variant > 0) {
+      if (count != KEY_OF_ANOTHER_FILE) {
+        if (variant > 0 && count > 0) {
           notes.accept(
               ("warning: %s: another file was the same up to line %d and differed later, so"
                       + " rows that both have from there on are saved twice")
@@ -131,7 +179,7 @@ final class Shipment {
    * Every batch that starts at this row has this key, so only one of them is ever saved. That may
    * be a try that was not answered, or a batch of another length from an earlier run.
    *
-   * @return the number of rows that are settled, or 0 if the key is another file's
+   * @return the number of rows that are settled, or {@link #KEY_OF_ANOTHER_FILE}
    */
   private int settleUnder(String key, Destination to) throws IOException, InterruptedException {
     for (int most = to.mostRows; ; ) {
@@ -152,6 +200,8 @@ final class Shipment {
           return settled > 0 ? settled : repeatEarlier(key, to, to.rows.size());
         } else if (problem.path("status").asInt() != BAD_BATCH) {
           throw refused;
+        } else if (to.columns.learnFrom(problem.path("reason").asText())) {
+          return 0;
         } else if (!agedWhileItWaited(problem)) {
           int blamed = blamedRow(problem, batch);
           Matcher tooOld = TOO_OLD.matcher(problem.path("reason").asText());
@@ -202,20 +252,30 @@ final class Shipment {
         }
       }
     }
-    return 0;
+    return KEY_OF_ANOTHER_FILE;
   }
 
   /** Rejects the rows that the batch passes over, and returns how many it settles in all. */
   private int save(Destination to, List<Held> batch, String key)
       throws IOException, InterruptedException {
-    StringBuilder body = new StringBuilder(header);
-    batch.forEach(held -> body.append(held.row().text()));
-    JsonNode receipt = sites.post(to.site, body.toString(), key);
+    StringBuilder body = new StringBuilder(to.columns.cut(header));
+    batch.forEach(held -> body.append(to.columns.cut(held.row().text())));
+    // Once rows or columns were left out, a later try could not rebuild this batch from its key.
+    boolean irregular = to.oldestMs > Long.MIN_VALUE || !to.columns.cut(header).equals(header);
+    to.sent.onSending(key, batch, parcel != null && irregular);
+    JsonNode receipt;
+    try {
+      receipt = sites.post(to.site, body.toString(), key);
+    } catch (Nodes.Refused refused) {
+      to.sent.onRefused();
+      throw refused;
+    }
+    to.sent.onSaved(receipt.get("site").asText());
     listener.onSaved(receipt.get("site").asText(), receipt.get("count").asLong());
     int position = 0;
     for (Held saved : batch) {
       while (to.rows.get(position).index() < saved.index()) {
-        rejectAsOld(to.row(position++));
+        passOver(to, position++);
       }
       position++;
     }
@@ -244,22 +304,38 @@ final class Shipment {
     }
     int count = 0;
     do {
-      rejectAsOld(to.row(count++));
+      passOver(to, count++);
     } while (count < young && !to.reaches(count, young));
     return count;
   }
 
-  private void rejectAsOld(Row row) throws IOException {
-    listener.onRejected(
-        row.rejected(
-            "time " + Instant.ofEpochMilli(row.timeMs()) + " is too old: over an hour ago"));
+  /** Settles a row that is in no batch, since it is not wanted or too old. */
+  private void passOver(Destination to, int position) throws IOException {
+    Row row = to.row(position);
+    if (to.isSaved(position) && sentAs.containsKey(row.line())) {
+      listener.onRejected(
+          row.rejected(
+              "it was sent before its writer had finished it, as " + sentAs.get(row.line())));
+    } else if (to.isSaved(position)) {
+      listener.onSaved(to.sent.siteName(), 1);
+    } else {
+      String reason =
+          to.columns
+              .unknownIn(row.text())
+              .map(column -> "its site has not learned of the column '" + column + "' yet")
+              .orElse(
+                  "time " + Instant.ofEpochMilli(row.timeMs()) + " is too old: over an hour ago");
+      listener.onRejected(row.rejected(reason));
+    }
   }
 
   private int rejectAll(Destination to, JsonNode problem) throws IOException {
     String reason = problem.path("reason").asText(problem.path("detail").asText());
     String ofAny = reason.replaceFirst("^time \\d+", "time");
-    for (Held held : to.rows) {
-      listener.onRejected(held.row().rejected(ofAny));
+    for (int position = 0; position < to.rows.size(); position++) {
+      if (!to.isSaved(position)) {
+        listener.onRejected(to.row(position).rejected(ofAny));
+      }
     }
     return to.rows.size();
   }

@@ -52,12 +52,23 @@ final class Sites {
 
   /** Refuses a name that is not the site's, or a token that may not save there. */
   void confirm(String site) throws IOException, InterruptedException {
+    savedUnder(site, "empty");
+  }
+
+  /** Tells one cluster from another, as far as the options do. */
+  String addresses() {
+    return target.describe();
+  }
+
+  /** How many events the site has saved under a key. It asks with a body that is no batch. */
+  int savedUnder(String site, String key) throws IOException, InterruptedException {
     try {
-      post(site, "", "empty");
+      return post(site, "?\n", key).path("count").asInt();
     } catch (Nodes.Refused refused) {
-      if (!refused.problem.has("line")) {
+      if (!refused.problem.has("line") && !refused.problem.has("count")) {
         throw refused;
       }
+      return refused.problem.path("count").asInt();
     }
   }
 

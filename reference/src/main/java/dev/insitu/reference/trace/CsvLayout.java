@@ -38,9 +38,14 @@ record CsvLayout(char separator, long headerLine, boolean padded) {
           List<String> names = row.names();
           List<String> meant = names.stream().map(form::nameOf).toList();
           long named = expected.stream().filter(column -> hasName(meant, column)).count();
+          // A wider header further down begins a file that was joined to this one.
+          boolean joined =
+              separator == best.separator
+                  && row.line() > best.headerLine + 1
+                  && mostNamed > Math.max(1, named / 2);
           if (names.size() == form.columns().size()) {
             return new CsvLayout(separator, 1, isPadded(names));
-          } else if (form.columns().isEmpty() && named > mostNamed) {
+          } else if (form.columns().isEmpty() && named > mostNamed && !joined) {
             mostNamed = named;
             best = new CsvLayout(separator, row.line(), isPadded(names));
           }

@@ -8,10 +8,17 @@ import dev.insitu.ingest.CsvRow;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** A CSV file in any {@link CsvLayout}. A stray quote spoils only the line that has it. */
+/**
+ * A CSV file in any {@link CsvLayout}. A stray quote spoils only the line that has it. Files that
+ * were joined have several headers, and each row is read by the nearest one above it.
+ */
 final class CsvTable implements Table {
   // A quote must be closed within so many characters. In a growing file, later rows wait for that.
   private static final int LONGEST_ROW = 300_000;
@@ -23,6 +30,18 @@ final class CsvTable implements Table {
   private final boolean hasHeader;
   private final List<@Nullable String> headerCells;
   private final List<String> header = new ArrayList<>();
+  private final FileForm form;
+  private final List<String> expected;
+
+  /** The plain names of the expected columns in the first header, by which a later one is known. */
+  private final Set<String> headerWords = new HashSet<>();
+
+  // The latest header: its names, where it has each column of the first, and why it is of no use.
+  private List<String> names = List.of();
+  private int[] positions = {};
+  private @Nullable String headerFlaw;
+
+  private boolean hasOtherColumns;
   private List<@Nullable String> cells = List.of();
   private final PlainCells plainCells = new PlainCells();
   private long line;
@@ -31,6 +50,8 @@ final class CsvTable implements Table {
   CsvTable(Lines lines, CsvLayout layout, FileForm form, List<String> expected) {
     this.lines = lines;
     this.layout = layout;
+    this.form = form;
+    this.expected = expected;
     this.parser = layout.reader();
     this.hasHeader = form.columns().isEmpty();
     for (long title = 1; title < layout.headerLine(); title++) {
@@ -40,13 +61,42 @@ final class CsvTable implements Table {
       throw new TraceException(lines.source(), 1, "it is empty, and has no header");
     }
     headerCells = new ArrayList<>(hasHeader ? cells : form.columns());
-    List<String> names = new CsvRow(line, headerCells).names().stream().map(form::nameOf).toList();
-    names.forEach(name -> header.add(spelling(name, names, expected)));
+    header.addAll(namesIn(headerCells));
+    header.stream().filter(expected::contains).map(ColumnNames::plain).forEach(headerWords::add);
+    readBy(header);
     for (String column : expected) {
       if (header.indexOf(column) != header.lastIndexOf(column)) {
         throw mistake("the header has the column '" + column + "' twice");
       }
     }
+  }
+
+  private List<String> namesIn(List<@Nullable String> row) {
+    List<String> given = new CsvRow(line, row).names().stream().map(this::nameOf).toList();
+    return given.stream().map(name -> spelling(name, given, expected)).toList();
+  }
+
+  /** A file that was joined to another brings its byte order mark along. */
+  private String nameOf(String cell) {
+    return form.nameOf(cell.replace("\ufeff", ""));
+  }
+
+  private void readBy(List<String> latest) {
+    names = latest;
+    hasOtherColumns |= latest.stream().anyMatch(it -> !it.isEmpty() && !expected.contains(it));
+    positions =
+        latest.equals(header)
+            ? IntStream.range(0, header.size()).toArray()
+            : header.stream().mapToInt(latest::indexOf).toArray();
+    headerFlaw =
+        expectedAmong(latest).equals(expectedAmong(header))
+            ? null
+            : "the header on line %d has other columns than the first; put its rows in a file of their own"
+                .formatted(line);
+  }
+
+  private List<String> expectedAmong(List<String> columns) {
+    return columns.stream().filter(expected::contains).sorted().toList();
   }
 
   private static String spelling(String name, List<String> written, List<String> expected) {
@@ -68,21 +118,20 @@ final class CsvTable implements Table {
     return header;
   }
 
-  /**
-   * Passes over the empty rows that a spreadsheet leaves, and over the header where it comes again,
-   * as in files that were joined.
-   */
+  /** Passes over the empty rows that a spreadsheet leaves, and over further headers. */
   @Override
   public boolean advance() {
     while (read()) {
-      if (!isEmptyRow() && (header.size() == 1 || !isHeaderAgain())) {
-        if (cells.size() != header.size()) {
+      if (!isEmptyRow() && !takeAsHeader()) {
+        if (headerFlaw != null) {
+          throw mistake(headerFlaw);
+        } else if (cells.size() != names.size()) {
           throw mistake(
               "%d fields, but %s has %d: %s"
                   .formatted(
                       cells.size(),
                       hasHeader ? "the header" : "--columns",
-                      header.size(),
+                      names.size(),
                       BadValue.quote(written)));
         }
         return true;
@@ -91,10 +140,65 @@ final class CsvTable implements Table {
     return false;
   }
 
-  private boolean isHeaderAgain() {
-    String first = headerCells.get(0);
-    return (!(cells instanceof PlainCells) || first == null || written.startsWith(first))
-        && cells.equals(headerCells);
+  @Override
+  public boolean skipLine() {
+    Lines.Line next = lines.next();
+    if (next != null && mayBeHeader(next.text()) && split(next.text())) {
+      line = next.end().lines();
+      written = next.text();
+      takeAsHeader();
+    }
+    return next != null;
+  }
+
+  /** Spares most rows a closer look, as they begin with a time or another number. */
+  private boolean mayBeHeader(String row) {
+    int first = row.startsWith("\"") ? 1 : 0;
+    return header.size() > 1
+        && row.length() > first
+        && (!Character.isDigit(row.charAt(first))
+            || row.startsWith(String.valueOf(headerCells.get(0)), first));
+  }
+
+  private boolean takeAsHeader() {
+    boolean isHeader =
+        mayBeHeader(written) && (cells.equals(headerCells) || (hasHeader && namesMostColumns()));
+    if (isHeader) {
+      readBy(namesIn(new ArrayList<>(cells)));
+    }
+    return isHeader;
+  }
+
+  /** A row with a number is none, even if its texts happen to be the names of columns. */
+  private boolean namesMostColumns() {
+    for (String cell : cells) {
+      if (cell != null
+          && !cell.isEmpty()
+          && Character.isDigit(cell.charAt(0))
+          && !headerCells.contains(cell)) {
+        return false;
+      }
+    }
+    Set<String> missing = new HashSet<>(headerWords);
+    for (String cell : cells) {
+      if (cell != null) {
+        missing.remove(ColumnNames.plain(nameOf(cell)));
+      }
+    }
+    return headerWords.size() - missing.size() > Math.max(1, missing.size());
+  }
+
+  @Override
+  public void forEachValue(BiConsumer<String, String> action) {
+    for (int position = 0; position < names.size(); position++) {
+      String cell = cellAt(position);
+      action.accept(names.get(position), cell == null ? "" : cell);
+    }
+  }
+
+  @Override
+  public boolean hasOtherColumns() {
+    return hasOtherColumns;
   }
 
   private boolean isEmptyRow() {
@@ -111,6 +215,10 @@ final class CsvTable implements Table {
 
   @Override
   public @Nullable String cell(int position) {
+    return position < 0 ? null : cellAt(positions[position]);
+  }
+
+  private @Nullable String cellAt(int position) {
     String cell = position < 0 ? null : cells.get(position);
     if (cell == null || cell.isEmpty() || !layout.padded()) {
       return cell;
@@ -171,7 +279,7 @@ final class CsvTable implements Table {
       row.append(next.before()).append(next.text());
       open = !hasOddQuotes(next.text());
     }
-    if (open || !split(row.toString()) || (!header.isEmpty() && cells.size() != header.size())) {
+    if (open || !split(row.toString()) || (!names.isEmpty() && cells.size() != names.size())) {
       lines.giveBack(more);
       throw mistake("a quote is never closed, or is out of place");
     }

@@ -121,7 +121,12 @@ public final class EventFile implements Closeable {
 
   private TraceException badHeader(String complaint) {
     String header = form.columns().isEmpty() ? "the header" : "--columns";
-    return new TraceException(source, table.layout().headerLine(), header + " has " + complaint);
+    String cause =
+        lines.beginsWithZeros()
+            ? "the file begins with zero bytes, as when it is truncated under its writer, and "
+            : "";
+    return new TraceException(
+        source, table.layout().headerLine(), cause + header + " has " + complaint);
   }
 
   private void noteLayout() {
@@ -169,6 +174,49 @@ public final class EventFile implements Closeable {
     }
     hasReadRow = true;
     return found;
+  }
+
+  /** Passes over one line that was read before, and tells whether there was one. */
+  public boolean skipLine() {
+    hasReadRow = true;
+    return table.skipLine();
+  }
+
+  /** The number of lines above the header. */
+  public long titleLines() {
+    return table.layout().headerLine() - 1;
+  }
+
+  /** Its lines from the header on, in place of its rows. They must have been kept from the top. */
+  public Lines linesFromHeader() {
+    lines.rewind();
+    lines.skipTo(titleLines());
+    return lines;
+  }
+
+  /** Whether a column that the stream lacks has been met. */
+  public boolean leavesOutColumns() {
+    return table.hasOtherColumns();
+  }
+
+  public TimeColumn times() {
+    return times;
+  }
+
+  /**
+   * The row's values under their names, apart from its time. It depends neither on the stream's
+   * columns, nor on the order, quotes and separators with which the file was saved.
+   */
+  public String content() {
+    List<String> named = new ArrayList<>();
+    table.forEachValue(
+        (name, value) -> {
+          if (!value.isEmpty() && !form.timeColumns().contains(name)) {
+            named.add(ColumnNames.plain(name) + " " + value.length() + " " + value);
+          }
+        });
+    named.sort(null);
+    return String.join(" ", named);
   }
 
   /** Dating all events by their arrival would squeeze days into one window. */

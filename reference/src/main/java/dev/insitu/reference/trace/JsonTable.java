@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,8 @@ final class JsonTable implements Table {
   private final @Nullable JsonToken[] kinds;
   private final Map<String, String> others = new LinkedHashMap<>();
   private final Set<String> noted = new HashSet<>();
+  private final Set<String> otherNulls = new HashSet<>();
+  private boolean hasOtherColumns;
   private String written = "";
 
   JsonTable(Lines lines, FileForm form, List<String> expected, Consumer<String> notes) {
@@ -56,10 +59,29 @@ final class JsonTable implements Table {
     return false;
   }
 
+  @Override
+  public boolean skipLine() {
+    return lines.next() != null;
+  }
+
+  @Override
+  public void forEachValue(BiConsumer<String, String> action) {
+    for (int position = 0; position < cells.length; position++) {
+      action.accept(expected.get(position), field(position));
+    }
+    others.forEach((name, value) -> action.accept(name, otherNulls.contains(name) ? "" : value));
+  }
+
+  @Override
+  public boolean hasOtherColumns() {
+    return hasOtherColumns;
+  }
+
   private void read(String text) {
     Arrays.fill(cells, null);
     Arrays.fill(kinds, null);
     others.clear();
+    otherNulls.clear();
     try (JsonParser json = JSON.createParser(text)) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw mistake("each line must be one JSON object");
@@ -87,6 +109,10 @@ final class JsonTable implements Table {
     int position = expected.indexOf(name);
     if (position < 0) {
       others.put(name, value);
+      hasOtherColumns = true;
+      if (kind == JsonToken.VALUE_NULL) {
+        otherNulls.add(name);
+      }
     } else if (kinds[position] != null) {
       throw mistake(name + " is given twice");
     } else if (kind == JsonToken.START_ARRAY) {

@@ -1,5 +1,6 @@
 package dev.insitu.reference.trace;
 
+import dev.insitu.ingest.GzipMembers;
 import dev.insitu.ingest.TextFile;
 import java.io.Closeable;
 import java.io.EOFException;
@@ -14,7 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.zip.GZIPInputStream;
+import java.util.function.Consumer;
 import java.util.zip.ZipException;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,7 @@ public final class Lines implements Closeable {
 
   private static final int LONGEST_LINE = 1 << 20;
   private static final int BUFFER_SIZE = 16 << 10;
+  private static final long CHECKSUM_FACTOR = 0x9E3779B97F4A7C15L;
   private static final byte[] GZIP_MARK = {0x1f, (byte) 0x8b};
 
   /**
@@ -33,6 +35,15 @@ public final class Lines implements Closeable {
    */
   public record Place(long lines, long checksum) {
     public static final Place START = new Place(0, 0);
+
+    /** This place as it would be if an earlier one had had another checksum. */
+    public Place withChecksumAt(Place earlier, long otherChecksum) {
+      long difference = otherChecksum - earlier.checksum;
+      for (long line = earlier.lines; line < lines; line++) {
+        difference *= CHECKSUM_FACTOR;
+      }
+      return new Place(lines, checksum + difference);
+    }
   }
 
   /**
@@ -49,6 +60,13 @@ public final class Lines implements Closeable {
   private int limit;
   private boolean followed;
   private boolean growing;
+  private boolean endsWithinGzip;
+  private boolean beginsWithZeros;
+
+  /** It is thrown only when the lines before it have been taken. */
+  private @Nullable RuntimeException failure;
+
+  private @Nullable ArrayDeque<Line> kept;
 
   // The line that is being read.
   private final StringBuilder begun = new StringBuilder();
@@ -82,19 +100,39 @@ public final class Lines implements Closeable {
   }
 
   public static Lines open(String source, InputStream bytes) throws IOException {
+    return open(source, bytes, Long.MAX_VALUE);
+  }
+
+  /**
+   * How much of a file can be trusted. Damaged gzip data may inflate to wrong text, which only the
+   * checksum at the end of its member shows.
+   */
+  public static long soundBytes(InputStream bytes) throws IOException {
+    PushbackInputStream input = new PushbackInputStream(bytes, GZIP_MARK.length);
+    return isGzip(input) ? GzipMembers.soundBytes(input) : Long.MAX_VALUE;
+  }
+
+  private static boolean isGzip(PushbackInputStream input) throws IOException {
+    byte[] start = input.readNBytes(GZIP_MARK.length);
+    input.unread(start);
+    return Arrays.equals(start, GZIP_MARK);
+  }
+
+  /**
+   * @param soundBytes what {@link #soundBytes} has told of the same file
+   */
+  public static Lines open(String source, InputStream bytes, long soundBytes) throws IOException {
     PushbackInputStream input =
         new PushbackInputStream(bytes, GZIP_MARK.length) {
-          /** Java's gzip would otherwise stop between two members, if a pipe is empty just then. */
+          /** The JDK's stream of a named pipe fails if it is asked. */
           @Override
           public int available() {
-            return 1;
+            return 0;
           }
         };
     try {
-      byte[] start = input.readNBytes(GZIP_MARK.length);
-      input.unread(start);
-      boolean compressed = Arrays.equals(start, GZIP_MARK);
-      InputStream plain = compressed ? new GZIPInputStream(input, BUFFER_SIZE) : input;
+      boolean compressed = isGzip(input);
+      InputStream plain = compressed ? new GzipMembers(input, soundBytes) : input;
       return new Lines(source, new TextFile(source, plain), compressed);
     } catch (IOException failure) {
       bytes.close();
@@ -132,11 +170,55 @@ public final class Lines implements Closeable {
     return growing;
   }
 
+  /** Whether zero bytes at the top of the file were passed over. */
+  boolean beginsWithZeros() {
+    return beginsWithZeros;
+  }
+
   /** Null at the end. */
   @Nullable Line next() {
-    Line line = ahead.isEmpty() ? read() : ahead.remove();
-    taken = line == null ? taken : line.end();
+    Line line = nextBeforeFailure();
+    if (line == null && failure != null) {
+      throw failure;
+    }
     return line;
+  }
+
+  /** The text of the next line, or null at the end. */
+  public @Nullable String nextText() {
+    Line line = next();
+    return line == null ? null : line.text();
+  }
+
+  /** Like {@link #nextText}, but takes damage for the end. */
+  public @Nullable String nextSoundText() {
+    Line line = nextBeforeFailure();
+    return line == null ? null : line.text();
+  }
+
+  private @Nullable Line nextBeforeFailure() {
+    Line line = ahead.isEmpty() ? read() : ahead.remove();
+    if (line != null) {
+      taken = line.end();
+      if (kept != null) {
+        kept.add(line);
+      }
+    }
+    return line;
+  }
+
+  /** From now on, keeps the lines that are taken for {@link #drainTaken}. */
+  public void keepTaken() {
+    kept = new ArrayDeque<>();
+  }
+
+  /** Hands over each line that was taken since the last call, but for the file's first few. */
+  public void drainTaken(long firstLines, Consumer<String> texts) {
+    for (Line line; kept != null && (line = kept.poll()) != null; ) {
+      if (line.end().lines() > firstLines) {
+        texts.accept(line.text());
+      }
+    }
   }
 
   /** The place after the last line that was taken. */
@@ -151,17 +233,22 @@ public final class Lines implements Closeable {
 
   /** Whether something was read, or is still compressed, that makes no line that was taken. */
   public boolean hasRest() {
-    return !begun.isEmpty() || !ahead.isEmpty() || (compressed && growing);
+    return !begun.isEmpty() || !ahead.isEmpty() || endsWithinGzip;
   }
 
-  /** Passes over the lines before a place, and tells whether the file has that many. */
-  public boolean skipTo(Place place) {
-    while (taken.lines() < place.lines()) {
-      if (next() == null) {
-        return false;
-      }
+  /** Passes over lines until so many are taken, or the file ends. */
+  public void skipTo(long lines) {
+    for (boolean more = true; more && taken.lines() < lines; ) {
+      more = next() != null;
     }
-    return true;
+  }
+
+  /** Has all lines since {@link #keepTaken} come again, and keeps no more. */
+  void rewind() {
+    if (kept != null) {
+      giveBack(List.copyOf(kept));
+      kept = null;
+    }
   }
 
   /** Has the lines that were taken last come again. */
@@ -169,6 +256,9 @@ public final class Lines implements Closeable {
     for (int i = lines.size() - 1; i >= 0; i--) {
       ahead.addFirst(lines.get(i));
       taken = lines.get(i).start();
+      if (kept != null) {
+        kept.removeLast();
+      }
     }
   }
 
@@ -176,7 +266,7 @@ public final class Lines implements Closeable {
   String peek(int characters) {
     List<Line> lines = new ArrayList<>();
     StringBuilder start = new StringBuilder();
-    for (Line line; start.length() < characters && (line = next()) != null; ) {
+    for (Line line; start.length() < characters && (line = nextBeforeFailure()) != null; ) {
       lines.add(line);
       start.append(line.text()).append('\n');
     }
@@ -188,6 +278,11 @@ public final class Lines implements Closeable {
     while (position < limit || fill()) {
       if (buffer[position] == '\n' && before.equals("\r") && begun.isEmpty()) {
         before = "\r\n";
+        position++;
+      }
+      // A log that is truncated under its writer has zeros in place of what it held.
+      while (position < limit && buffer[position] == 0 && newest.lines() == 0 && begun.isEmpty()) {
+        beginsWithZeros = true;
         position++;
       }
       int start = position;
@@ -206,12 +301,13 @@ public final class Lines implements Closeable {
         return end(begun.toString(), buffer[position++] == '\n' ? "\n" : "\r");
       }
     }
-    return growing || begun.isEmpty() ? null : end(begun.toString(), "");
+    boolean noLine = growing || failure != null || begun.chars().allMatch(next -> next == 0);
+    return noLine ? null : end(begun.toString(), "");
   }
 
   private Line end(String line, String lineBreak) {
     Place start = newest;
-    long checksum = followed ? (start.checksum() + line.hashCode() + 1) * 0x9E3779B97F4A7C15L : 0;
+    long checksum = followed ? (start.checksum() + line.hashCode() + 1) * CHECKSUM_FACTOR : 0;
     newest = new Place(start.lines() + 1, checksum);
     Line ended = new Line(start, newest, before, line, flaw);
     before = lineBreak;
@@ -223,18 +319,19 @@ public final class Lines implements Closeable {
   private boolean fill() {
     position = 0;
     limit = 0;
+    if (failure != null || endsWithinGzip) {
+      return false;
+    }
     try {
       limit = Math.max(0, text.read(buffer));
-      growing &= !compressed || limit > 0;
     } catch (TextFile.Malformed malformed) {
       if (!malformed.isCutShort() || (!growing && flaw == null)) {
         flaw = malformed.reason();
         buffer[limit++] = '\ufffd';
       }
-    } catch (IOException failure) {
-      if (!growing || !(failure instanceof EOFException)) {
-        throw explain(source, newest.lines() + 1, failure);
-      }
+    } catch (IOException unreadable) {
+      endsWithinGzip = growing && unreadable instanceof EOFException;
+      failure = endsWithinGzip ? null : explain(source, newest.lines() + 1, unreadable);
     }
     return limit > 0;
   }

@@ -2,6 +2,7 @@ package dev.insitu.reference.trace;
 
 import dev.insitu.ingest.BadValue;
 import dev.insitu.rules.Schema;
+import java.math.BigDecimal;
 import java.util.regex.Pattern;
 
 /** Undoes what spreadsheets and data frames do to numbers, where that has only one reading. */
@@ -12,12 +13,20 @@ final class NumberCells {
   /** The mark is a decimal one in some countries, and groups the thousands in others. */
   private static final Pattern AMBIGUOUS = Pattern.compile("-?[1-9]\\d{0,2}[.,]\\d{3}");
 
+  private static final Pattern SCIENTIFIC = Pattern.compile("-?\\d([.,]\\d{1,18})?[Ee]\\+?\\d\\d?");
+
+  /** A spreadsheet drops the last digits of a longer number without being asked to. */
+  private static final int MOST_DIGITS_SHOWN = 11;
+
   private NumberCells() {}
 
   /** A cell that is no text, as a site takes it: without spaces, and with a decimal point. */
   static String plain(Schema.Column column, String cell, char separator) {
     String plain = cell.strip();
     boolean whole = column.type() == Schema.Type.INT || column.type() == Schema.Type.UNCERTAIN_INT;
+    if (whole && hasExponent(plain)) {
+      return withoutExponent(plain);
+    }
     int comma = plain.indexOf(',');
     int mark = comma >= 0 || !(whole || separator == ';') ? comma : plain.indexOf('.');
     if (mark < 0) {
@@ -31,5 +40,16 @@ final class NumberCells {
       return WHOLE_WITH_POINT.matcher(plain).matches() ? plain.substring(0, mark) : plain;
     }
     return DECIMAL_COMMA.matcher(plain).matches() ? plain.replace(',', '.') : plain;
+  }
+
+  private static boolean hasExponent(String cell) {
+    return (cell.indexOf('E') > 0 || cell.indexOf('e') > 0) && SCIENTIFIC.matcher(cell).matches();
+  }
+
+  /** Leaves a fraction, or a number that may have lost digits, as it is, to be refused. */
+  private static String withoutExponent(String cell) {
+    BigDecimal number = new BigDecimal(cell.replace(',', '.')).stripTrailingZeros();
+    boolean exact = number.scale() <= 0 && number.precision() - number.scale() <= MOST_DIGITS_SHOWN;
+    return exact ? number.toPlainString() : cell;
   }
 }

@@ -2,6 +2,7 @@ package dev.insitu.reference.trace;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -30,6 +31,15 @@ interface Table {
 
   /** Moves to the next row, if there is one. */
   boolean advance();
+
+  /** Passes over one line that was read before, and tells whether there was one. */
+  boolean skipLine();
+
+  /** Gives the name and text of each of the row's values, whether or not it is expected. */
+  void forEachValue(BiConsumer<String, String> action);
+
+  /** Whether a column that is not expected has been met. */
+  boolean hasOtherColumns();
 
   /** Null if the value is missing, or the position is negative. */
   @Nullable String cell(int position);

@@ -15,6 +15,7 @@ import java.time.format.DateTimeFormatterBuilder;
 import java.time.format.ResolverStyle;
 import java.time.temporal.ChronoField;
 import java.time.temporal.TemporalAccessor;
+import java.time.temporal.TemporalQueries;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
@@ -118,6 +119,16 @@ public final class TimeColumn {
     return hasGuessed;
   }
 
+  /** The last time without an offset that was read, which decides one that came twice. */
+  public long lastLocalMs() {
+    return lastMs;
+  }
+
+  /** Goes on where another reader had this {@link #lastLocalMs}. */
+  public void resumeAfter(long lastLocalMs) {
+    lastMs = lastLocalMs;
+  }
+
   /** For times in a pattern of {@link DateTimeFormatter}. */
   public static TimeColumn ofFormat(String pattern) {
     try {
@@ -170,14 +181,20 @@ public final class TimeColumn {
   }
 
   private long instantMs(TemporalAccessor parsed, String text) {
-    if (parsed.isSupported(ChronoField.INSTANT_SECONDS)) {
-      return Instant.from(parsed).toEpochMilli();
-    }
     LocalDateTime local = LocalDateTime.from(parsed);
-    List<ZoneOffset> offsets = zone.getRules().getValidOffsets(local);
+    ZoneOffset given = parsed.query(TemporalQueries.offset());
+    ZoneId named = parsed.query(TemporalQueries.zoneId());
+    if (given == null && named != null) {
+      given = ZoneNames.offsetIn(text, local, zone).orElse(null);
+    }
+    if (given != null) {
+      return local.toInstant(given).toEpochMilli();
+    }
+    ZoneId region = named == null ? zone : named;
+    List<ZoneOffset> offsets = region.getRules().getValidOffsets(local);
     if (offsets.isEmpty()) {
       throw new IllegalArgumentException(
-          "the clocks of %s skipped %s; check --time-zone".formatted(zone, BadValue.quote(text)));
+          "the clocks of %s skipped %s; check --time-zone".formatted(region, BadValue.quote(text)));
     }
     long earlierMs = local.toInstant(offsets.get(0)).toEpochMilli();
     long laterMs = local.toInstant(offsets.get(offsets.size() - 1)).toEpochMilli();

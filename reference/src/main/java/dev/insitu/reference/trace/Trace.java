@@ -73,11 +73,13 @@ public final class Trace implements Iterator<Event>, Closeable {
 
   /**
    * Reads a long file only once if it begins in time order, and throws {@link OutOfOrder} where it
-   * goes back. The sites may then be incomplete, and the size is an estimate.
+   * goes back. The sites may then be incomplete, and the size is an estimate. Beside a pipe, which
+   * the caller could not open again, it checks all files first.
    */
   public static Trace openHopefully(List<Part> parts, FileForm form, Consumer<String> notes)
       throws IOException {
-    return open(parts, form, notes, new SortedRuns(TELLING_ROWS));
+    boolean canStartOver = parts.stream().map(Part::file).allMatch(Lines::isRereadable);
+    return open(parts, form, notes, new SortedRuns(canStartOver ? TELLING_ROWS : Long.MAX_VALUE));
   }
 
   private static Trace open(

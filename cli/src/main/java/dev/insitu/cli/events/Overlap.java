@@ -1,0 +1,118 @@
+package dev.insitu.cli.events;
+
+import dev.insitu.reference.trace.EventFile;
+import dev.insitu.reference.trace.Lines;
+import dev.insitu.reference.trace.TraceException;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+
+/** How far a file has the same lines as the one that a bookmark was made for. */
+final class Overlap {
+  private static final int SAMPLED_LINES = 20_000;
+
+  enum Kind {
+    /** The file has all the lines that were read. */
+    ALL,
+    /** The file ends before they do. */
+    SHORTER,
+    DIFFERENT
+  }
+
+  final Bookmark bookmark;
+  private final LineLog log;
+  Kind kind = Kind.SHORTER;
+
+  /** The lines that are known to be the same, counted from the header. */
+  long lines;
+
+  Overlap(Bookmark bookmark, LineLog log) {
+    this.bookmark = bookmark;
+    this.log = log;
+  }
+
+  /**
+   * Reads the file as far as it agrees with any of the bookmarks.
+   *
+   * @return the line after that if it is the last and has no line break, or else an empty text
+   */
+  static String measure(List<Overlap> overlaps, EventFile top, FileStart start) throws IOException {
+    long titleLines = top.titleLines();
+    Lines text = top.linesFromHeader();
+    List<Overlap> open = new ArrayList<>(overlaps);
+    while (true) {
+      open.removeIf(it -> it.endsAt(text.place(), titleLines, start));
+      String line = open.isEmpty() ? text.nextSoundText() : text.nextText();
+      if (line == null) {
+        return "";
+      }
+      long fingerprint = Fingerprints.of(line);
+      boolean unended = text.isInLastLine();
+      for (Overlap overlap : open) {
+        overlap.compare(fingerprint);
+      }
+      open.removeIf(it -> it.kind == Kind.DIFFERENT);
+      if (open.isEmpty()) {
+        return unended ? line : "";
+      }
+    }
+  }
+
+  private void compare(long fingerprint) throws IOException {
+    if (bookmark.body() == null) {
+      return;
+    }
+    if (log.fingerprintOf(lines) == fingerprint) {
+      lines++;
+    } else {
+      kind = Kind.DIFFERENT;
+    }
+  }
+
+  private boolean endsAt(Lines.Place place, long titleLines, FileStart start) {
+    if (bookmark.body() != null) {
+      kind = lines == bookmark.loggedLines() ? Kind.ALL : kind;
+    } else if (place.lines() >= bookmark.place().lines()) {
+      // 0.4.0 kept only checksums that include the title. What it added after the first row is
+      // the same under any title.
+      boolean same =
+          place.equals(bookmark.place())
+              || (start.timed()
+                  && place.lines() > start.end().lines() + 1
+                  && place.withChecksumAt(start.end(), bookmark.start()).equals(bookmark.place()));
+      kind = same ? Kind.ALL : Kind.DIFFERENT;
+      lines = same ? place.lines() - titleLines : 0;
+    }
+    return kind != Kind.SHORTER;
+  }
+
+  /**
+   * Whether the file has rows with times that were read after the place where it differs. A long
+   * log is sampled, to bound the memory.
+   *
+   * @param any whether one such row is enough
+   */
+  boolean sharesLaterRows(EventFile top, boolean any) throws IOException {
+    LongSet sample = new LongOpenHashSet();
+    long stride = 1 + (bookmark.loggedLines() - lines) / SAMPLED_LINES;
+    for (long line = lines; line < bookmark.loggedLines(); line += stride) {
+      sample.add(log.fingerprintOf(line));
+    }
+    int sampled = sample.size();
+    try {
+      while (!sample.isEmpty() && FileStart.advanceToGoodRow(top)) {
+        if (top.line() - top.titleLines() > lines
+            && top.hasTime()
+            && sample.remove(FileStart.fingerprintOf(top))
+            && (any || Likeness.isTelling((long) sampled - sample.size(), sampled - 1L))) {
+          return true;
+        }
+      }
+    } catch (TraceException damaged) {
+      // The file is refused when it is read that far.
+    }
+    return false;
+  }
+}

@@ -1,0 +1,223 @@
+package dev.insitu.cli.events;
+
+import dev.insitu.cli.events.Destination.Held;
+import dev.insitu.cli.events.SentFiles.Sending;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.io.IOException;
+import java.nio.LongBuffer;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the rows of a file that a site has saved already, however the file or the stream has
+ * changed since, and logs those that are sent now.
+ *
+ * <p>The logs only say what was sent under a key. A row counts as saved once the site has confirmed
+ * that key, so a stale log, or one of another cluster, loses nothing. Each saved row stands for one
+ * row of the file, so equal rows stay separate events.
+ */
+final class SentRows {
+  /** A batch of an earlier sending. */
+  private static final class Earlier {
+    final BatchLog.Entry entry;
+    final BitSet matched = new BitSet();
+    boolean confirmed;
+
+    Earlier(BatchLog.Entry entry) {
+      this.entry = entry;
+    }
+  }
+
+  private final SentFiles files;
+  private final Sites sites;
+  private final String site;
+  private final long source;
+  private final long addresses;
+
+  /** By key and length, since several batches may have been tried under one key. */
+  private final Map<String, Earlier> earlier = new LinkedHashMap<>();
+
+  private String name;
+  private String earlierName = "";
+  private String salt = "";
+  private boolean hasBegun;
+  private @Nullable BatchLog log;
+
+  SentRows(SentFiles files, String path, Sites sites, String site) throws IOException {
+    this.files = files;
+    this.sites = sites;
+    this.site = site;
+    name = site;
+    source =
+        Fingerprints.of(sites.path() + " " + (sites.reachesOnlyOne() ? "" : site) + " " + path);
+    addresses = Fingerprints.of(sites.addresses());
+  }
+
+  /** The positions of the saved ones among the file's next rows. */
+  BitSet findSaved(List<Held> rows) throws IOException, InterruptedException {
+    if (!hasBegun) {
+      hasBegun = true;
+      recognize(rows);
+      Held first = rows.get(0);
+      long text = Fingerprints.of(first.row().text());
+      if (files.all().stream()
+          .anyMatch(it -> it.firstText() == text && it.firstRow() != first.fingerprint())) {
+        salt = Long.toHexString(first.fingerprint());
+      }
+      log = files.begin(source, first.fingerprint(), first.row().line(), text);
+      if (log != null) {
+        log.nameSite(name);
+      }
+    }
+    BitSet saved = new BitSet();
+    if (earlier.isEmpty()) {
+      return saved;
+    }
+    Long2IntOpenHashMap unmatched = countsOf(rows);
+    for (Iterator<Earlier> batches = earlier.values().iterator();
+        batches.hasNext() && !unmatched.isEmpty(); ) {
+      if (!match(batches.next(), unmatched)) {
+        batches.remove();
+      }
+    }
+    for (int position = rows.size() - 1; position >= 0; position--) {
+      saved.set(position, !takeOne(unmatched, rows.get(position).fingerprint()));
+    }
+    return saved;
+  }
+
+  /** Returns whether the batch may still match later rows. */
+  private boolean match(Earlier batch, Long2IntOpenHashMap unmatched)
+      throws IOException, InterruptedException {
+    LongBuffer rows = batch.entry.rows();
+    for (int i = 0; (i = batch.matched.nextClearBit(i)) < rows.limit(); i++) {
+      if (unmatched.containsKey(rows.get(i))) {
+        if (!batch.confirmed && !confirm(batch)) {
+          return false;
+        }
+        batch.matched.set(i, takeOne(unmatched, rows.get(i)));
+      }
+    }
+    return batch.matched.cardinality() < rows.limit();
+  }
+
+  private boolean confirm(Earlier batch) throws IOException, InterruptedException {
+    batch.confirmed = sites.savedUnder(site, batch.entry.key()) == batch.entry.count();
+    if (batch.confirmed && earlierName.isEmpty()) {
+      earlierName = new BatchLog(batch.entry.file()).siteName();
+    }
+    return batch.confirmed;
+  }
+
+  /**
+   * An earlier sending was of this file if its first row is still the first, or is no further down
+   * than it was; or if it had the same path and mostly the same rows. Other files may share a row
+   * with this one by chance, and that is then another event.
+   */
+  private void recognize(List<Held> rows) throws IOException {
+    Long2LongOpenHashMap lines = new Long2LongOpenHashMap();
+    lines.defaultReturnValue(Long.MAX_VALUE);
+    lines.put(rows.get(0).fingerprint(), 0);
+    rows.forEach(held -> lines.putIfAbsent(held.fingerprint(), held.row().line()));
+    List<BatchLog.Entry> ofPath = new ArrayList<>();
+    boolean samePath = false;
+    for (Sending sending : files.all()) {
+      boolean sameStart = lines.get(sending.firstRow()) <= sending.firstLine();
+      if (sending.source() == source) {
+        ofPath.addAll(sending.log().entries());
+        samePath |= sameStart;
+      } else if (sameStart) {
+        sending.log().entries().forEach(this::adopt);
+      }
+    }
+    if (samePath || sharesMostRows(ofPath, rows)) {
+      ofPath.forEach(this::adopt);
+    }
+  }
+
+  /** Most of the file's first rows, or most of any one batch. */
+  private static boolean sharesMostRows(List<BatchLog.Entry> batches, List<Held> rows)
+      throws IOException {
+    Long2IntOpenHashMap unmatched = countsOf(rows);
+    int sharedInAll = 0;
+    for (BatchLog.Entry batch : batches) {
+      int shared = 0;
+      for (LongBuffer sent = batch.rows(); sent.hasRemaining(); ) {
+        shared += takeOne(unmatched, sent.get()) ? 1 : 0;
+      }
+      sharedInAll += shared;
+      if (Likeness.isTelling(shared, batch.count())
+          || Likeness.isTelling(sharedInAll, rows.size())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Of two batches under one key, the later is meant, unless it went to other addresses. */
+  private void adopt(BatchLog.Entry entry) {
+    earlier.merge(
+        entry.key() + " " + entry.count(),
+        new Earlier(entry),
+        (old, later) ->
+            old.entry.addresses() == addresses && entry.addresses() != addresses ? old : later);
+  }
+
+  private static Long2IntOpenHashMap countsOf(List<Held> rows) {
+    Long2IntOpenHashMap counts = new Long2IntOpenHashMap(rows.size());
+    rows.forEach(held -> counts.addTo(held.fingerprint(), 1));
+    return counts;
+  }
+
+  private static boolean takeOne(Long2IntOpenHashMap counts, long row) {
+    int count = counts.remove(row);
+    if (count > 1) {
+      counts.put(row, count - 1);
+    }
+    return count > 0;
+  }
+
+  /**
+   * @param durable whether the entry must outlast a power loss
+   */
+  void onSending(String key, List<Held> batch, boolean durable) throws IOException {
+    if (log != null) {
+      log.append(key, addresses, batch.stream().mapToLong(Held::fingerprint).toArray());
+      if (durable) {
+        log.sync();
+      }
+    }
+  }
+
+  /** Only a receipt names the site at the given addresses, so that is kept for later reports. */
+  void onSaved(String siteName) throws IOException {
+    if (name.isEmpty()) {
+      name = siteName;
+      if (log != null) {
+        log.nameSite(siteName);
+      }
+    }
+  }
+
+  /** Keeps its keys apart from those of a file that differed only in columns that are left out. */
+  String salt() {
+    return salt;
+  }
+
+  String siteName() {
+    return name.isEmpty() ? earlierName : name;
+  }
+
+  /** The site did not save the last batch. */
+  void onRefused() throws IOException {
+    if (log != null) {
+      log.removeLast();
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package dev.insitu.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.rules.Value;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A file that is sent again saves only the rows that the site lacks, whatever has changed. */
+class SendAgainTest extends SendFixture {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3, 5_500})
+  void aRowThatWasSetAsideIsMendedUnderAnyName(int bad) throws IOException {
+    String text = HEADER + rows(0, bad) + site.nowMs + ",,x\n" + rows(bad + 1, 6_000);
+    site.send("--rejects", rejects, append("a.csv", text));
+
+    Run again = site.send("--json", append("mended.csv", HEADER + rows(0, 6_000)));
+
+    assertThat(site.numbers().stream().sorted().toList()).isEqualTo(upTo(6_000));
+    assertThat(again.json().get("saved")).hasToString("{\"s0\":6000}");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"%d,%d,c\n", "{\"time\":%d,\"n\":%d}\n", "{\"time\":%d,\"n\":%d,\"cell\":null}\n"})
+  void theStreamGainsAColumn(String row) throws IOException {
+    append("a", row.startsWith("{") ? "" : "time,n,Cell\n");
+    site.send(append("a", row.formatted(site.nowMs, 0)));
+    site.addColumn("cell");
+
+    site.send(append("a", row.formatted(site.nowMs, 1)));
+
+    assertThat(site.numbers()).isEqualTo(upTo(2));
+  }
+
+  @Test
+  void anotherFileWithAnEqualRowIsSavedWhole() throws IOException {
+    Path file = append("a.csv", HEADER + rows(0, 3));
+    site.send(file);
+    site.send(Files.writeString(file, HEADER + rows(2, 5)));
+    site.send(append("b.csv", HEADER + rows(5, 6) + rows(0, 1)));
+
+    assertThat(site.numbers()).containsExactly(0, 1, 2, 2, 3, 4, 5, 0);
+  }
+
+  @Test
+  void filesThatDifferOnlyInALeftOutColumnAreAllSaved() throws IOException {
+    for (String id : List.of("a", "b", "a", "c", "b")) {
+      site.send(Files.writeString(in.resolve(id), "id," + HEADER + id + "," + rows(0, 1)));
+    }
+    assertThat(site.numbers()).containsExactly(0, 0, 0);
+  }
+
+  @Test
+  void aRowThatWasSentUnfinishedIsSetAsideOnceWhenItHasGrown() throws IOException {
+    site.send(append("a.csv", HEADER + rows(0, 3).strip()));
+    site.send("--rejects", rejects, append("a.csv", "7\n" + rows(3, 4)));
+    site.send("--rejects", rejects, append("a.csv", rows(4, 5)));
+
+    assertThat(site.numbers()).isEqualTo(upTo(5));
+    assertThat(rejected("a.csv")).singleElement().asString().contains("had finished", ",,27");
+  }
+
+  @Test
+  void aSiteThatLacksANewColumnSavesTheRowsWithoutItAndLaterTheRest() throws IOException {
+    site.addColumn("shop");
+    site.isCutOff = true;
+    for (String rest : List.of("0,\"note\":\"a,\\n\"", "1,\"shop\":\"x\"", "2")) {
+      append("a", "{\"time\":" + site.nowMs + ",\"n\":" + rest + "}\n");
+    }
+    assertThat(site.send(in.resolve("a")).err()).contains("line 2", "column 'shop'");
+    site.isCutOff = false;
+    site.send(in.resolve("a"));
+
+    assertThat(site.numbers()).containsExactly(0, 2, 1);
+    assertThat(site.notes().get(0)).isEqualTo(new Value.Text("a,\n"));
+  }
+
+  @Test
+  void aSiteThatLacksTheRowsGetsThemAll() throws IOException {
+    Path file = append("a.csv", HEADER + rows(0, 3));
+    site.send(file);
+    try (ModelSite other = new ModelSite(folder)) {
+      other.send(file);
+      assertThat(other.numbers()).isEqualTo(upTo(3));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void rowsAreMendedAddedRemovedAndSortedAtRandom(int seed) throws IOException {
+    Random random = new Random(seed);
+    List<String> lines = new ArrayList<>(rows(0, 30).lines().toList());
+    Set<Integer> due = new TreeSet<>(upTo(30));
+    for (int run = 0, n = 30; run < 15; run++) {
+      Path file = Files.writeString(in.resolve("a.csv"), HEADER + String.join("\n", lines));
+      site.send("--rejects", rejects, file);
+      assertThat(site.numbers()).containsExactlyInAnyOrderElementsOf(due);
+      lines.remove(random.nextBoolean() ? 0 : random.nextInt(lines.size()));
+      for (int left = random.nextInt(6); left > 0; left--, n++) {
+        int flaw = random.nextInt(4);
+        String row = (flaw == 0 ? 5 : site.nowMs) + ",," + n + (flaw == 1 ? "x" : "");
+        lines.add(random.nextInt(lines.size() + 1), row);
+        if (flaw > 1) {
+          due.add(n);
+        }
+      }
+      if (random.nextInt(4) == 0) {
+        Collections.shuffle(lines, random);
+        site.addColumn("added" + run);
+      }
+    }
+  }
+}
