@@ -7,6 +7,7 @@ import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.list.LostList;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.host.Timers;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
@@ -31,7 +32,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,7 +60,7 @@ public final class ListRecovery implements AutoCloseable {
     this.runtime = runtime;
     this.state = state;
     sites = new SitePages(() -> runtime.topology().sites(), runtime.links()::send);
-    var unused = thread.scheduleWithFixedDelay(this::poll, POLL_MS, POLL_MS, TimeUnit.MILLISECONDS);
+    var unused = Timers.repeat(thread, this::poll, POLL_MS, POLL_MS);
   }
 
   /** A log that is being replayed lacks versions that it has not lost. */
