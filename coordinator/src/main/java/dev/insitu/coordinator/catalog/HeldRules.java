@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.protocol.catalog.LaneSpec;
@@ -25,11 +26,11 @@ import org.jspecify.annotations.Nullable;
  * deleted is <em>retired</em>: it is held for late events, and counts until it expires. The
  * versions of one rule may take only half of each limit, so that its edits leave room for others.
  *
- * @param hasLongLanes whether the feature level allows those
+  * @param foundedMs no event was saved before this instant. It is {@link Time#MIN_TIME} if unknown.
  */
-public record HeldRules(List<Held> all, boolean hasLongLanes) {
+public record HeldRules(List<Held> all, FeatureLevel level, long foundedMs) {
   public HeldRules(List<Held> all) {
-    this(all, true);
+    this(all, FeatureLevel.NEWEST, Time.MIN_TIME);
   }
 
   public static final int MAX_IN_FORCE = 1_000;
@@ -100,7 +101,7 @@ public record HeldRules(List<Held> all, boolean hasLongLanes) {
         all.stream()
             .filter(held -> !(held.preparing() && held.rule().name().equals(name)))
             .toList(),
-        hasLongLanes);
+        level, foundedMs);
   }
 
   public Set<String> names() {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import java.util.function.LongSupplier;
 import dev.insitu.protocol.catalog.FilterChoice;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -57,6 +58,7 @@ final class RuleTable {
   private final Function<String, Optional<Rule>> parser;
   private final Supplier<Plan> plan;
   private final Supplier<FeatureLevel> level;
+ private final LongSupplier foundedMs;
 
   /**
    * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
@@ -68,12 +70,13 @@ final class RuleTable {
       LaneTable lanes,
       Function<String, Optional<Rule>> parser,
       Supplier<Plan> plan,
-      Supplier<FeatureLevel> level) {
+      Supplier<FeatureLevel> level, LongSupplier foundedMs) {
     this.history = history;
     this.lanes = lanes;
     this.parser = parser;
     this.plan = plan;
     this.level = level;
+ this.foundedMs = foundedMs;
   }
 
   /** A copy, by name and in the order in which the names came. */
@@ -96,8 +99,7 @@ final class RuleTable {
                 lane.id(), ruleOf(member), member.untilMs(), member.preparing(), kept));
       }
     }
-    return new HeldRules(all, level.get().allows(FeatureLevel.V9));
-  }
+    return new HeldRules(all, level.get(), foundedMs.getAsLong()); }
 
   private HeldRules.Kept keptBy(LaneSpec.Keep keep) {
     return new HeldRules.Kept(ruleOf(keep.text()), keep.countsFromMs());

@@ -56,8 +56,13 @@ public final class Rulebook {
   /** Starts from what the store holds. */
   public Rulebook(KeyValueStore store) {
     history = new RuleHistory(store);
-    rules = new RuleTable(history, lanes, this::parse, () -> plan, this::level);
+    rules = new RuleTable(history, lanes, this::parse, () -> plan, this::level, this::sureFoundedMs);
     StoredRulebook.read(store, history).ifPresent(this::restore);
+  }
+
+  /** A log that was lost may have been founded again, long after the sites began to save. */
+  private long sureFoundedMs() {
+    return lossFoundMs.isPresent() ? Time.MIN_TIME : foundedMs;
   }
 
   private void restore(StoredRulebook stored) {
@@ -180,7 +185,8 @@ public final class Rulebook {
     Schema old = streams.get(wanted.name());
     return isFounded()
         && StreamLimit.hasRoom(catalog.streams(), wanted)
-        && (old == null || SchemaEvolution.refusal(old, wanted).isEmpty());
+        && (old == null || SchemaEvolution.refusal(old, wanted).isEmpty())
+ && (!level().allows(FeatureLevel.V12) || CapturedWords.refusal(rules.held(), catalog.streams(), wanted).isEmpty());
   }
 
   /** Adds a backup's version to the history. */

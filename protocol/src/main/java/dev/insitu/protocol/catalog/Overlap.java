@@ -1,5 +1,6 @@
 package dev.insitu.protocol.catalog;
 
+import java.util.function.BiPredicate;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
@@ -19,7 +20,7 @@ public enum Overlap {
   public static Overlap of(Rule one, Rule other) {
     List<Predicate> ones = Relevance.predicatesOf(one.body()).toList();
     List<Predicate> others = Relevance.predicatesOf(other.body()).toList();
-    Prover prover = new Prover(one.stream());
+    Prover prover = new Prover(one.stream(), (a, b) -> false);
     if (ones.stream().allMatch(a -> others.stream().anyMatch(b -> prover.implies(a, b)))) {
       return ALL;
     }
@@ -28,14 +29,23 @@ public enum Overlap {
         : UNKNOWN;
   }
 
+  /** Like {@link #ALL}, but it also knows NOT, prefixes and expressions. */
+  static boolean narrows(Rule one, Rule other) {
+    Prover prover = new Prover(one.stream(), Narrowing::implies);
+    Predicate wanted = Relevance.predicatesOf(other.body()).map(Narrowing::normalized).reduce(Predicate.Or::new).orElseThrow();
+    return Relevance.predicatesOf(one.body()).allMatch(test -> prover.implies(Narrowing.normalized(test), wanted));
+  }
+
   /** Knows AND, OR, and the comparisons of a column with constants. */
   private static final class Prover {
     private final Schema stream;
+ private final BiPredicate<Predicate, Predicate> otherProof;
 
     /** Once they are used up, nothing more is proven. */
     private int stepsLeft = 10_000;
 
-    Prover(Schema stream) {
+    Prover(Schema stream, BiPredicate<Predicate, Predicate> otherProof) {
+ this.otherProof = otherProof;
       this.stream = stream;
     }
 
@@ -52,7 +62,8 @@ public enum Overlap {
       }
       return (a instanceof Predicate.And and && (implies(and.left(), b) || implies(and.right(), b)))
           || (b instanceof Predicate.Or or && (implies(a, or.left()) || implies(a, or.right())))
-          || (compareOneColumn(a, b) && probes(a, b).allMatch(it -> !holds(a, it) || holds(b, it)));
+          || (compareOneColumn(a, b) && probes(a, b).allMatch(it -> !holds(a, it) || holds(b, it)))
+ || (stepsLeft >= 0 && otherProof.test(a, b));
     }
 
     /** An uncertain value may satisfy both in different worlds, so only certain ones prove this. */

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Evaluator;
@@ -20,11 +21,16 @@ public record Selection(Rule rule, Evaluator evaluator) {
 
   /** Whether what is kept for one rule surely has all events and columns that the other needs. */
   public static boolean covers(Rule kept, Rule other) {
+    return covers(kept, other, FeatureLevel.NEWEST);
+  }
+
+  /** The same, as far as the builds of a feature level can prove it. */
+  public static boolean covers(Rule kept, Rule other, FeatureLevel level) {
     return Lane.haveSameKeys(kept, other)
         && new Projection(kept.columns()).covers(new Projection(other.columns()))
-        && Relevance.predicatesOf(other.body())
+        && (Relevance.predicatesOf(other.body())
             .allMatch(
-                test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it)));
+                test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it))) || (level.allows(FeatureLevel.V12) && Overlap.narrows(other, kept)));
   }
 
   /** It compares each pair of simple tests at most once, and so misses some implications. */
@@ -46,36 +52,7 @@ public record Selection(Rule rule, Evaluator evaluator) {
     }
     return given instanceof Predicate.Compare tight
         && wanted instanceof Predicate.Compare loose
-        && isTighter(tight, loose);
+        && Narrowing.isTighter(tight, loose);
   }
 
-  private static boolean isTighter(Predicate.Compare tight, Predicate.Compare loose) {
-    int direction = direction(tight.operator());
-    if (direction == 0
-        || direction != direction(loose.operator())
-        || !tight.left().equals(loose.left())
-        || !(tight.right() instanceof Predicate.Literal own
-            && loose.right() instanceof Predicate.Literal other)
-        || !isNumber(own.value())
-        || !isNumber(other.value())) {
-      return false;
-    }
-    int order = direction * Numbers.compare(own.value(), other.value());
-    return order > 0
-        || (order == 0
-            && (tight.operator() == Predicate.Operator.GREATER
-                || tight.operator() == Predicate.Operator.LESS));
-  }
-
-  private static boolean isNumber(Value value) {
-    return value instanceof Value.Int || value instanceof Value.Fraction;
-  }
-
-  private static int direction(Predicate.Operator operator) {
-    return switch (operator) {
-      case GREATER, GREATER_OR_EQUAL -> 1;
-      case LESS, LESS_OR_EQUAL -> -1;
-      case EQUAL, NOT_EQUAL -> 0;
-    };
-  }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.coordinator.catalog.CapturedWords;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.api.http.Precondition;
@@ -261,6 +262,7 @@ final class RuleChanges {
               Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
               old.ifPresent(stream -> requireEvolution(stream, wanted));
               requireRoom(before.catalog().streams(), wanted);
+ requireSameMeanings(before.ruleSet(), wanted);
               return new Command.PutStream(wanted, runtime.nowMs());
             })
         .thenCompose(
@@ -283,8 +285,8 @@ final class RuleChanges {
                       // this one.
                       if (SchemaEvolution.refusal(wanted, stream).isPresent()) {
                         requireEvolution(stream, wanted);
-                      }
-                      return stream;
+ requireSameMeanings(after.ruleSet(), wanted); }
+ return stream;
                     }))
         .thenApplyAsync(
             Function.identity(), CompletableFuture.delayedExecutor(NOTICE_MS, MILLISECONDS));
@@ -297,6 +299,12 @@ final class RuleChanges {
               + StreamLimit.MAX_CHARACTERS
               + " characters");
     }
+  }
+
+  private static void requireSameMeanings(RuleSet rules, Schema wanted) {
+    CapturedWords.refusal(rules.held(), rules.catalog().streams(), wanted).ifPresent(reason -> {
+      throw new Problem(409, reason + "; choose another name").with("reason", reason);
+    });
   }
 
   private static void requireEvolution(Schema stream, Schema wanted) {

@@ -1,5 +1,7 @@
 package dev.insitu.site.log;
 
+import java.util.stream.LongStream;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
@@ -432,7 +434,7 @@ public final class SiteState {
     Map<Archive, Long> archiveFloorsMs = new LinkedHashMap<>();
     for (LaneCache cache : lanes()) {
       cache.reserveFrom(reservedFromMs);
-      floorMs = needsAllEvents(cache) ? Math.min(floorMs, cache.floorMs(closedMs())) : floorMs;
+      floorMs = Math.min(floorMs, closedMs() - Time.KEPT_MS - wholeWindowMs(cache));
       if (cache.archive() != null) {
         long ownMs = Math.min(cache.floorMs(closedMs()), closedMs() - Time.KEPT_MS - wantedMs);
         archiveFloorsMs.merge(cache.archive(), ownMs, Math::min);
@@ -462,14 +464,19 @@ public final class SiteState {
   }
 
   /**
-   * A long lane does only until its archive has been filled. One of up to a day also does until its
-   * lists are, since its events are then selected anew.
+   * The longest window for which the lane needs all of the site's events, or 0. A long lane
+   * does only until its archive has been filled. Its rules of up to a day also do until its lists
+   * are, since their events are then selected anew.
    */
-  private boolean needsAllEvents(LaneCache cache) {
-    return cache.archive() == null
-        || cache.rules().stream().noneMatch(RuleState::isOpen)
-        || (cache.lane().withinMs() <= Time.LONGEST_WHOLE_WINDOW_MS
-            && !catalog.extras().getFilledListsList().containsAll(cache.lane().lists()));
+  private long wholeWindowMs(LaneCache cache) {
+    Lane lane = cache.lane();
+    if (cache.archive() == null || cache.rules().stream().noneMatch(RuleState::isOpen)) {
+      return lane.withinMs();
+    } else if (catalog.extras().getFilledListsList().containsAll(lane.lists())) {
+      return 0; }
+ LongStream windowsMs = catalog.level().allows(FeatureLevel.V12)
+        ? lane.members().stream().mapToLong(LaneRule::withinMs) : LongStream.of(lane.withinMs());
+    return windowsMs.filter(withinMs -> withinMs <= Time.LONGEST_WHOLE_WINDOW_MS).max().orElse(0);
   }
 
   /** Whether events are kept for rules that were refused, or that the site has not heard of. */
@@ -601,7 +608,7 @@ public final class SiteState {
   public long keptMs() {
     long longestMs = 0;
     for (LaneCache cache : lanes()) {
-      longestMs = Math.max(longestMs, needsAllEvents(cache) ? cache.lane().withinMs() : 0);
+      longestMs = Math.max(longestMs, wholeWindowMs(cache));
     }
     return Time.KEPT_MS + longestMs;
   }
