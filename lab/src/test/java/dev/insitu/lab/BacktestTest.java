@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.coordinator.backtest.BacktestReport;
 import dev.insitu.coordinator.memory.TableMemory;
+import dev.insitu.coordinator.sites.LostEvents;
 import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomRules;
@@ -196,6 +197,22 @@ class BacktestTest {
     assertThat(outcome.report().unheard()).containsExactly("s1");
     assertThat(outcome.report().isExact()).isFalse();
     assertThat(outcome.alerts()).map(it -> it.key() + it.unheard()).containsExactly("heavy[s1]");
+  }
+
+  @Test
+  void oneThatReachesBackToLostEventsIsNotExact() {
+    BacktestedSites sites = crowd(10);
+    sites.lostEvents = new LostEvents(Map.of("gone", SINCE_MS), Map.of());
+    BacktestReport report = sites.backtest(LONG, SINCE_MS, START_MS).report();
+    assertThat(report.unheard()).containsExactly("gone");
+    assertThat(report.sites()).isEqualTo(sites.topology.siteList().names().size() + 1);
+
+    sites.lostEvents = new LostEvents(Map.of(), Map.of("s0", SINCE_MS));
+    assertThat(sites.backtest(LONG, SINCE_MS, START_MS).report().keptFromMs()).hasValue(SINCE_MS);
+
+    long longAgoMs = SINCE_MS - 86_400_000;
+    sites.lostEvents = new LostEvents(Map.of("gone", longAgoMs), Map.of("s0", longAgoMs));
+    assertThat(sites.backtest(LONG, SINCE_MS, START_MS).report().isExact()).isTrue();
   }
 
   @Test

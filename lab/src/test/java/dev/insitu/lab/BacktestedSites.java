@@ -6,6 +6,7 @@ import dev.insitu.coordinator.backtest.BacktestSpec;
 import dev.insitu.coordinator.backtest.ListedAlerts;
 import dev.insitu.coordinator.backtest.TaskCourier;
 import dev.insitu.coordinator.memory.TableMemory;
+import dev.insitu.coordinator.sites.LostEvents;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
@@ -45,6 +46,8 @@ import java.util.stream.IntStream;
 
 /** Each coordinator has a courier, and c0 asks. */
 final class BacktestedSites extends AskedSites {
+  LostEvents lostEvents = LostEvents.NONE;
+
   static final long START_MS = 100_000_000;
   private static final long STEP_MS = 25;
 
@@ -110,7 +113,8 @@ final class BacktestedSites extends AskedSites {
     pass(500);
     tasks = 0;
     BacktestSpec spec =
-        new BacktestSpec(Script.parseRule(text, streams), streams, sinceMs, untilMs, nowMs);
+        new BacktestSpec(
+            Script.parseRule(text, streams), streams, sinceMs, untilMs, nowMs, lostEvents);
     ListedAlerts alerts = new ListedAlerts();
     List<BacktestReport> reports = new ArrayList<>();
     new Backtest(

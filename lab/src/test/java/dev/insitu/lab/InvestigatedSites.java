@@ -3,6 +3,7 @@ package dev.insitu.lab;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Selection;
@@ -10,6 +11,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Receipt;
@@ -29,6 +31,7 @@ final class InvestigatedSites extends AskedSites {
 
   final Set<String> away = new HashSet<>();
   long answerBytes;
+  final Lane firstLane;
 
   private final Script script;
   private final List<FoundEvent> saved = new ArrayList<>();
@@ -37,17 +40,18 @@ final class InvestigatedSites extends AskedSites {
 
   InvestigatedSites(int count, String rule) {
     super(count, List.of("c0", "c1", "c2"), List.of("c3"), 1_000_000, STEP_MS);
-    script = Script.parse("CREATE STREAM calls (caller TEXT, duration INT);" + rule);
+    script = Script.parse("CREATE STREAM calls (caller TEXT, duration INT NULL);" + rule);
     for (String name : topology.coordinators()) {
       investigators.put(name, new Investigator(name, () -> topology, networkOf(name), 0));
     }
-    List<LaneSpec> lanes =
-        List.of(
-            LaneSpec.of(0, Plan.ADAPTIVE, script.rules())
-                .keeping(
-                    Selection.isNeededBy(script.rules().get(0))
-                        ? new LaneSpec.Keep(rule, Time.MIN_TIME)
-                        : null));
+    List<LaneSpec> lanes = new ArrayList<>();
+    for (Rule own : script.rules()) {
+      lanes.add(
+          LaneSpec.of(lanes.size(), Plan.ADAPTIVE, List.of(own))
+              .keeping(
+                  Selection.isNeededBy(own) ? new LaneSpec.Keep(own.text(), Time.MIN_TIME) : null));
+    }
+    firstLane = new Lane(lanes.get(0), script.streams());
     begin(new Message.Catalog(1, 0, script.streams(), lanes));
   }
 

@@ -145,6 +145,33 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
             .toList());
   }
 
+  /**
+   * The row without the empty places after its own stream's last column. A row that is stored must
+   * lack them, or it would seem to have the columns that its stream gains later.
+   */
+  public Event trimmed(Event row) {
+    List<Value> values = row.values();
+    int width = Math.min(values.size(), widthOf(row));
+    return values.stream().skip(width).allMatch(Value.Absent.class::isInstance)
+        ? new Event(row.time(), row.site(), List.copyOf(values.subList(0, width)))
+        : row;
+  }
+
+  /** Undoes {@link #trimmed}. A row that lacks columns of its own stream stays cut short. */
+  public Event padded(Event row) {
+    if (row.values().size() < widthOf(row)) {
+      return row;
+    }
+    Schema source = sourceOf(row).orElseThrow();
+    return rows().rowOf(source.name(), eventOf(source, row));
+  }
+
+  private int widthOf(Event row) {
+    return sourceOf(row)
+        .map(source -> 1 + keyColumns.size() + source.columns().size() * sources.size())
+        .orElse(Integer.MAX_VALUE);
+  }
+
   Event rowOf(String stream, Event event, int width) {
     return new Event(
         event.time(), event.site(), new Values(this, placeOf(stream), event.values(), width));

@@ -1,5 +1,6 @@
 package dev.insitu.api.console;
 
+import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
 import dev.insitu.protocol.message.Command;
@@ -38,7 +39,7 @@ public record ProbabilityTimeline(Rule rule, List<Step> steps, boolean complete)
   private static ProbabilityTimeline of(Rule rule, Command.Alert alert, WorkBudget work) {
     Evaluator evaluator = Evaluator.of(rule);
     Judge judge = Judge.of(rule);
-    List<Exhibit> exhibits = new ArrayList<>(alert.evidence());
+    List<Exhibit> exhibits = new ArrayList<>(Evidence.padded(alert, rule).evidence());
     exhibits.sort(Comparator.comparingLong(exhibit -> exhibit.event().time()));
     List<Event> seen = new ArrayList<>();
     List<Step> steps = new ArrayList<>();

@@ -64,7 +64,9 @@ final class BacktestRoutes {
     if (sinceMs > untilMs) {
       throw Problem.badRequest("since must not be later than until, or than the present");
     }
-    BacktestSpec spec = new BacktestSpec(rule, coordinator.streams(), sinceMs, untilMs, nowMs);
+    BacktestSpec spec =
+        new BacktestSpec(
+            rule, coordinator.streams(), sinceMs, untilMs, nowMs, coordinator.lostEvents());
     BacktestsApi.Status status = coordinator.backtests().start(id, spec, 1000 * seconds);
     BacktestSpec known = status.spec();
     if (!known.rule().text().equals(rule.text())

@@ -13,6 +13,7 @@ import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.memory.TableMemory;
+import dev.insitu.coordinator.sites.LostEvents;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
@@ -75,6 +76,8 @@ public interface CoordinatorApi extends NodeApi {
 
   /** Asks all sites for a key's events. It fails with a 409 until they can all answer. */
   CompletableFuture<Findings> investigate(EventSearch search);
+
+  LostEvents lostEvents();
 
   /** How many coordinators the cluster has. */
   default int coordinators() {

@@ -11,6 +11,7 @@ import dev.insitu.coordinator.investigation.EventCursor;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.KeyStanding;
+import dev.insitu.coordinator.sites.LostEvents;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -189,25 +190,41 @@ final class InvestigationRoutes {
       json.writeEndObject();
     }
     json.writeEndArray();
-    Json.writeNames(json, "unheard", findings.unheard());
-    if (!findings.keptFromMs().isEmpty()) {
-      json.writeNumberField("kept_from", Collections.max(findings.keptFromMs().values()));
-    }
+    LostEvents lost = coordinator.lostEvents();
+    writeMissing(json, findings, lost, firstMs(search, lanes, nowMs));
     EventCursor next = findings.next();
     if (next != null) {
       json.writeStringField("next", next.savedAtMs() + "." + next.seq() + "." + next.site());
     }
     if (search.before().equals(EventCursor.END)) {
       json.writeArrayFieldStart("rules");
-      for (KeyStanding standing : standings(search, findings, lanes, nowMs)) {
+      for (KeyStanding standing : standings(search, findings, lost, lanes, nowMs)) {
         write(json, standing);
       }
       json.writeEndArray();
     }
   }
 
+  /** Without a beginning, a search goes as far back as the sites keep events. */
+  private static long firstMs(EventSearch search, List<Lane> lanes, long nowMs) {
+    long keptMs = Time.KEPT_MS + lanes.stream().mapToLong(Lane::withinMs).max().orElseThrow();
+    return search.sinceMs() > Time.MIN_TIME
+        ? search.sinceMs()
+        : Math.min(nowMs, search.untilMs()) - keptMs;
+  }
+
+  private static void writeMissing(
+      JsonGenerator json, Findings findings, LostEvents lost, long firstMs) throws IOException {
+    Json.writeNames(json, "unheard", lost.unheard(findings.unheard(), site -> true, firstMs));
+    List<Long> keptFromMs = new ArrayList<>(findings.keptFromMs().values());
+    lost.damaged().values().stream().filter(fromMs -> fromMs > firstMs).forEach(keptFromMs::add);
+    if (!keptFromMs.isEmpty()) {
+      json.writeNumberField("kept_from", Collections.max(keptFromMs));
+    }
+  }
+
   private List<KeyStanding> standings(
-      EventSearch search, Findings findings, List<Lane> lanes, long nowMs) {
+      EventSearch search, Findings findings, LostEvents lost, List<Lane> lanes, long nowMs) {
     List<LaneRule> rules =
         lanes.stream()
             .filter(lane -> lane.stream().label().equals(search.stream()))
@@ -215,14 +232,13 @@ final class InvestigationRoutes {
             .sorted(Comparator.comparing(member -> member.rule().name()))
             .toList();
     List<KeyStanding> standings = new ArrayList<>();
-    long untilMs = Math.min(nowMs, search.untilMs());
     long unitsLeft = ALL_UNITS;
     for (LaneRule rule : rules) {
       Lane lane = lanes.stream().filter(it -> it.members().contains(rule)).findAny().orElseThrow();
       LongFunction<Long> judge =
           units -> {
             WorkBudget work = WorkBudget.of(units);
-            standings.add(KeyStanding.of(lane, rule, search, findings, untilMs, work));
+            standings.add(KeyStanding.of(lane, rule, search, findings, lost, nowMs, work));
             return work.spent();
           };
       long units = Math.min(RULE_UNITS, unitsLeft);

@@ -19,6 +19,7 @@ import dev.insitu.coordinator.investigation.EventCursor;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.memory.TableMemory;
+import dev.insitu.coordinator.sites.LostEvents;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -156,7 +157,13 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
             List.of(new FoundEvent(7, 101, call)),
             List.of("s1"),
             Map.of("s0", 50L),
+            Map.of(),
             new EventCursor(101, "s0", 7)));
+  }
+
+  @Override
+  public LostEvents lostEvents() {
+    return LostEvents.NONE;
   }
 
   @Override

@@ -4,8 +4,10 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Judge;
 import dev.insitu.rules.PagedList;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.PatternEvidence;
@@ -13,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -110,6 +113,27 @@ public final class Evidence {
       best.subList(Math.min(best.size(), MOST_EVENTS), best.size()).clear();
     }
     return best.stream().map(Map.Entry::getKey);
+  }
+
+  /** The alert as it is stored, with the rows of a join {@link Join#trimmed}. */
+  public static Command.Alert trimmed(Command.Alert alert, Rule rule) {
+    return withRows(alert, rule, Join::trimmed);
+  }
+
+  /** A stored alert with rows that its rule can evaluate. */
+  public static Command.Alert padded(Command.Alert alert, Rule rule) {
+    return withRows(alert, rule, Join::padded);
+  }
+
+  private static Command.Alert withRows(
+      Command.Alert alert, Rule rule, BiFunction<Join, Event, Event> change) {
+    Join join = rule.stream().join();
+    return join == null
+        ? alert
+        : alert.withEvidence(
+            alert.evidence().stream()
+                .map(it -> new Command.Exhibit(it.seq(), change.apply(join, it.event())))
+                .toList());
   }
 
   /** The first, and the others that fit, in time order. */

@@ -98,7 +98,7 @@ public final class Backtest {
   private int weighedUntil;
   private int judgedUntil;
   private long oldestMs = Time.MAX_TIME;
-  private long keptFromMs = Time.MIN_TIME;
+  private long keptFromMs;
   private long events;
   private long relevantEvents;
   private long heavyEvents;
@@ -131,6 +131,7 @@ public final class Backtest {
     this.onReport = onReport;
     sites = allSites.stream().filter(spec.rule()::covers).toList();
     heard = sites;
+    keptFromMs = spec.lost().wholeFromMs(spec.rule()::covers);
     Variants variants = Variants.of(spec.rule(), spec.streams());
     loosest = variants.loosest();
     BitSet read = spec.columns();
@@ -310,16 +311,18 @@ public final class Backtest {
 
   private List<String> unheard() {
     Set<String> answering = Set.copyOf(heard);
-    return sites.stream().filter(site -> !answering.contains(site)).toList();
+    List<String> silent = sites.stream().filter(site -> !answering.contains(site)).toList();
+    return spec.lost().unheard(silent, spec.rule()::covers, spec.firstMs());
   }
 
   private BacktestReport report() {
     double share = (double) judgedUntil / KeyHashes.END;
+    int removedSites = spec.lost().unheard(List.of(), spec.rule()::covers, spec.firstMs()).size();
     return new BacktestReport(
         share,
         oldestMs == Time.MAX_TIME ? spec.sinceMs() : Math.max(spec.sinceMs(), oldestMs),
         keptFromMs > spec.firstMs() ? OptionalLong.of(keptFromMs) : OptionalLong.empty(),
-        sites.size(),
+        sites.size() + removedSites,
         unheard(),
         events,
         judge.counts(),

@@ -11,6 +11,7 @@ import java.util.OptionalLong;
  * @param sinceMs the first window end that was asked for, or the earliest event if that is later
  * @param keptFromMs some site lacks events from before this instant, if the windows reach back so
  *     far
+ * @param sites how many may have had events in its span, heard or not
  * @param events how many the sites have gone through
  * @param sentBytes what the backtest's own tasks and results have taken
  */

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.backtest;
 
+import dev.insitu.coordinator.sites.LostEvents;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.ListTest;
@@ -17,7 +18,7 @@ import java.util.stream.Collectors;
  * @param asOfMs only the events count that were saved by then
  */
 public record BacktestSpec(
-    Rule rule, List<Schema> streams, long sinceMs, long untilMs, long asOfMs) {
+    Rule rule, List<Schema> streams, long sinceMs, long untilMs, long asOfMs, LostEvents lost) {
   /** The time of the earliest event that any of its windows can hold. */
   long firstMs() {
     return rule.firstMs(sinceMs);

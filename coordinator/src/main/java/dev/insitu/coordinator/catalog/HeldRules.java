@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.CompiledSize;
 import java.time.Instant;
@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * deleted is <em>retired</em>: it is held for late events, and counts until it expires. The
  * versions of one rule may take only half of each limit, so that its edits leave room for others.
  *
-  * @param foundedMs no event was saved before this instant. It is {@link Time#MIN_TIME} if unknown.
+ * @param foundedMs no event was saved before this instant. It is {@link Time#MIN_TIME} if unknown.
  */
 public record HeldRules(List<Held> all, FeatureLevel level, long foundedMs) {
   public HeldRules(List<Held> all) {
@@ -101,7 +101,8 @@ public record HeldRules(List<Held> all, FeatureLevel level, long foundedMs) {
         all.stream()
             .filter(held -> !(held.preparing() && held.rule().name().equals(name)))
             .toList(),
-        level, foundedMs);
+        level,
+        foundedMs);
   }
 
   public Set<String> names() {

@@ -1,11 +1,11 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.coordinator.catalog.HeldRules.Held;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
 import java.util.Comparator;
@@ -26,24 +26,27 @@ import org.jspecify.annotations.Nullable;
 record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
   static LaneChoice of(HeldRules held, Rule rule, long fromMs) {
     FeatureLevel level = held.level();
- if (!level.allows(FeatureLevel.V9) || !Selection.isNeededBy(rule)) {
+    if (!level.allows(FeatureLevel.V9) || !Selection.isNeededBy(rule)) {
       return among(held.all(), null, rule, fromMs);
     }
     List<Held> covering =
         held.all().stream()
             .filter(it -> it.kept() != null && Selection.covers(it.kept().selection(), rule, level))
             .toList();
-    List<Held> inForce = covering.stream()
+    List<Held> inForce =
+        covering.stream()
             .filter(
                 it ->
                     Shadow.plainName(it.rule().name()).equals(Shadow.plainName(rule.name()))
                         && !it.preparing()
                         && it.untilMs() == Time.MAX_TIME)
-.toList();
-    Optional<Held> predecessor = inForce.stream().min(Comparator.comparingInt(it -> distance(it.rule(), rule)));
-    Optional<Held> continued = level.allows(FeatureLevel.V12)
-        ? continued(held, inForce, rule, fromMs)
-        : predecessor.filter(it -> keepsItsInstant(rule, it, fromMs, Time.MIN_TIME));
+            .toList();
+    Optional<Held> predecessor =
+        inForce.stream().min(Comparator.comparingInt(it -> distance(it.rule(), rule)));
+    Optional<Held> continued =
+        level.allows(FeatureLevel.V12)
+            ? continued(held, inForce, rule, fromMs)
+            : predecessor.filter(it -> keepsItsInstant(rule, it, fromMs, Time.MIN_TIME));
     if (continued.isPresent()) {
       return new LaneChoice(OptionalInt.of(continued.get().lane()), continued.get().kept());
     }
@@ -97,27 +100,35 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
 
   /**
    * The version whose FROM NOW instant a new one takes over. A shadow takes that of its rule, or
-   * else that of the shadow before it. A rule takes the earlier of its own and of the shadow that it
-   * promotes, and no other shadow bears on it.
+   * else that of the shadow before it. A rule takes the earlier of its own and of the shadow that
+   * it promotes, and no other shadow bears on it.
    *
    * @param inForce the rule and its shadow, as far as their lanes keep all that the new one needs
    */
-  private static Optional<Held> continued(HeldRules held, List<Held> inForce, Rule rule, long fromMs) {
+  private static Optional<Held> continued(
+      HeldRules held, List<Held> inForce, Rule rule, long fromMs) {
     // Sites keep events for a lane's longest window, also while only a retired version has that.
-    Stream<Held> whole = inForce.stream().filter(before -> held.all().stream()
-            .filter(it -> it.lane() == before.lane() && !it.preparing())
-            .anyMatch(it -> keepsItsInstant(rule, it, fromMs, held.foundedMs())));
+    Stream<Held> whole =
+        inForce.stream()
+            .filter(
+                before ->
+                    held.all().stream()
+                        .filter(it -> it.lane() == before.lane() && !it.preparing())
+                        .anyMatch(it -> keepsItsInstant(rule, it, fromMs, held.foundedMs())));
     return Shadow.isShadow(rule.name())
         ? whole.min(Comparator.comparing(it -> Shadow.isShadow(it.rule().name())))
-        : whole.filter(it -> it.rule().name().equals(rule.name()) || hasTextOf(it.rule(), rule))
+        : whole
+            .filter(it -> it.rule().name().equals(rule.name()) || hasTextOf(it.rule(), rule))
             .min(Comparator.comparingLong(LaneChoice::countsFromMs));
   }
 
   /** It does unless its window is longer, and would hold counted events that have expired. */
   private static boolean keepsItsInstant(Rule rule, Held before, long fromMs, long foundedMs) {
     long keptMs = before.rule().withinMs();
-    return rule.fromNow() && before.rule().fromNow()
-        && (rule.withinMs() <= keptMs || Math.max(countsFromMs(before), foundedMs) > fromMs - keptMs);
+    return rule.fromNow()
+        && before.rule().fromNow()
+        && (rule.withinMs() <= keptMs
+            || Math.max(countsFromMs(before), foundedMs) > fromMs - keptMs);
   }
 
   private static long countsFromMs(Held held) {
@@ -130,8 +141,7 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
 
   /** A shadow that is promoted is nearest, and then the last version of the same name. */
   private static int distance(Rule before, Rule rule) {
-    return hasTextOf(before, rule) ? 0
-        : before.name().equals(rule.name()) ? 1 : 2;
+    return hasTextOf(before, rule) ? 0 : before.name().equals(rule.name()) ? 1 : 2;
   }
 
   private static Rule selectionOf(Held held) {

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import java.util.function.LongSupplier;
 import dev.insitu.protocol.catalog.FilterChoice;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -20,6 +19,7 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -58,7 +58,7 @@ final class RuleTable {
   private final Function<String, Optional<Rule>> parser;
   private final Supplier<Plan> plan;
   private final Supplier<FeatureLevel> level;
- private final LongSupplier foundedMs;
+  private final LongSupplier foundedMs;
 
   /**
    * Spares parsing a lane's rules for each one that joins. Only their keys and windows are read.
@@ -70,13 +70,14 @@ final class RuleTable {
       LaneTable lanes,
       Function<String, Optional<Rule>> parser,
       Supplier<Plan> plan,
-      Supplier<FeatureLevel> level, LongSupplier foundedMs) {
+      Supplier<FeatureLevel> level,
+      LongSupplier foundedMs) {
     this.history = history;
     this.lanes = lanes;
     this.parser = parser;
     this.plan = plan;
     this.level = level;
- this.foundedMs = foundedMs;
+    this.foundedMs = foundedMs;
   }
 
   /** A copy, by name and in the order in which the names came. */
@@ -99,7 +100,8 @@ final class RuleTable {
                 lane.id(), ruleOf(member), member.untilMs(), member.preparing(), kept));
       }
     }
-    return new HeldRules(all, level.get(), foundedMs.getAsLong()); }
+    return new HeldRules(all, level.get(), foundedMs.getAsLong());
+  }
 
   private HeldRules.Kept keptBy(LaneSpec.Keep keep) {
     return new HeldRules.Kept(ruleOf(keep.text()), keep.countsFromMs());

@@ -56,7 +56,8 @@ public final class Rulebook {
   /** Starts from what the store holds. */
   public Rulebook(KeyValueStore store) {
     history = new RuleHistory(store);
-    rules = new RuleTable(history, lanes, this::parse, () -> plan, this::level, this::sureFoundedMs);
+    rules =
+        new RuleTable(history, lanes, this::parse, () -> plan, this::level, this::sureFoundedMs);
     StoredRulebook.read(store, history).ifPresent(this::restore);
   }
 
@@ -186,7 +187,8 @@ public final class Rulebook {
     return isFounded()
         && StreamLimit.hasRoom(catalog.streams(), wanted)
         && (old == null || SchemaEvolution.refusal(old, wanted).isEmpty())
- && (!level().allows(FeatureLevel.V12) || CapturedWords.refusal(rules.held(), catalog.streams(), wanted).isEmpty());
+        && (!level().allows(FeatureLevel.V12)
+            || CapturedWords.refusal(rules.held(), catalog.streams(), wanted).isEmpty());
   }
 
   /** Adds a backup's version to the history. */

@@ -2,11 +2,13 @@ package dev.insitu.coordinator.investigation;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.FoundEvent;
+import dev.insitu.protocol.proto.ArchiveReach;
 import dev.insitu.protocol.proto.EventAnswer;
 import dev.insitu.protocol.proto.EventQuestion;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +64,7 @@ final class Investigation {
   private final Map<String, SiteSearch> unfinished = new LinkedHashMap<>();
   private final List<String> unheard = new ArrayList<>();
   private final Map<String, Long> keptFromMs = new TreeMap<>();
+  private final Map<Integer, Map<String, Findings.Archived>> archives = new TreeMap<>();
 
   /** The last events so far, and no more than the page can hold. */
   private final NavigableMap<EventCursor, FoundEvent> events = new TreeMap<>();
@@ -134,12 +137,28 @@ final class Investigation {
     if (answer.hasKeptFromMs()) {
       keptFromMs.put(name, answer.getKeptFromMs());
     }
+    answer.getArchivesList().forEach(reach -> add(name, reach, found));
     if (answer.hasRest()) {
       site.reached =
           new EventCursor(answer.getRest().getSavedByMs(), name, answer.getRest().getSeq());
     } else {
       unfinished.remove(name);
     }
+  }
+
+  private void add(String site, ArchiveReach reach, List<FoundEvent> found) {
+    Map<String, Findings.Archived> bySite =
+        archives.computeIfAbsent(reach.getLane(), unused -> new TreeMap<>());
+    Findings.Archived earlier = bySite.get(site);
+    Set<Long> foreignSeqs = earlier == null ? new HashSet<>() : earlier.foreignSeqs();
+    reach.getForeignEventsList().stream()
+        .filter(position -> position >= 0 && position < found.size())
+        .forEach(position -> foreignSeqs.add(found.get(position).seq()));
+    long fromMs = reach.hasKeptFromMs() ? reach.getKeptFromMs() : Time.MIN_TIME;
+    bySite.put(
+        site,
+        new Findings.Archived(
+            earlier == null ? fromMs : Math.max(fromMs, earlier.keptFromMs()), foreignSeqs));
   }
 
   private void add(List<FoundEvent> found, int bytes) {
@@ -200,6 +219,6 @@ final class Investigation {
             .values().stream()
                 .sorted(Comparator.comparingLong(found -> found.event().time()))
                 .toList();
-    return new Findings(page, unheard.stream().sorted().toList(), keptFromMs, next);
+    return new Findings(page, unheard.stream().sorted().toList(), keptFromMs, archives, next);
   }
 }

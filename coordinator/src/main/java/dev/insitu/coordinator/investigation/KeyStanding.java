@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.investigation;
 
+import dev.insitu.coordinator.sites.LostEvents;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -9,6 +10,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /**
@@ -45,14 +47,21 @@ public record KeyStanding(
       LaneRule member,
       EventSearch search,
       Findings findings,
-      long endMs,
+      LostEvents lost,
+      long nowMs,
       WorkBudget work) {
     Rule rule = member.rule();
+    long endMs = Math.min(nowMs, search.untilMs());
     long firstMs = endMs - rule.withinMs() + 1;
-    List<String> unheard = findings.unheard().stream().filter(rule::covers).toList();
-    boolean complete = unheard.isEmpty() && reachesBackTo(firstMs, lane, search, findings);
+    List<String> unheard = lost.unheard(findings.unheard(), rule::covers, firstMs);
+    boolean complete =
+        unheard.isEmpty()
+            && lost.wholeFromMs(rule::covers) <= firstMs
+            && lane.spec().countsFromMs() <= endMs
+            && reachesBackTo(firstMs, lane, search, findings);
     // A very large event, or one from a site that lacks a new column, comes without its last ones.
-    int width = Math.max(member.evaluator().columns().length(), rule.key().columns().length());
+    BitSet columns = member.evaluator().columns();
+    int width = Math.max(columns.length(), rule.key().columns().length());
     try {
       List<Event> window = new ArrayList<>();
       for (FoundEvent found : findings.events()) {
@@ -66,17 +75,19 @@ public record KeyStanding(
           continue;
         }
         work.charge(member.units(event));
-        if (member.evaluator().isRelevant(event)) {
+        if (findings.canTest(found, lane, columns) && member.evaluator().isRelevant(event)) {
           window.add(event);
         }
       }
       double probability = member.judge().standing(window, work);
-      boolean holds =
-          probability >= rule.threshold() - Rule.TOLERANCE && (complete || !rule.settles());
-      Status status =
-          !unheard.isEmpty() || (holds && rule.endsInAbsence())
-              ? Status.PENDING
-              : holds ? Status.MATCH : complete ? Status.CLEAR : Status.UNKNOWN;
+      boolean holds = isHit(rule, probability) && (complete || !rule.settles());
+      Status status = complete ? Status.CLEAR : Status.UNKNOWN;
+      if (!unheard.isEmpty()) {
+        status = Status.PENDING;
+      } else if (holds) {
+        status =
+            rule.endsInAbsence() ? ofAbsence(member, window, firstMs, nowMs, work) : Status.MATCH;
+      }
       AlertSummary summary = member.summarizer().of(window, complete, List.of(), work);
       return new KeyStanding(rule, status, endMs, probability, unheard, summary);
     } catch (WorkBudget.Exceeded tooCostly) {
@@ -85,15 +96,34 @@ public record KeyStanding(
     }
   }
 
+  /**
+   * For events among which an absence holds so far. Only the window that starts at their span's
+   * first instant lies wholly within it. A later one waits for time, or else needs later events.
+   */
+  private static Status ofAbsence(
+      LaneRule member, List<Event> events, long firstMs, long nowMs, WorkBudget work) {
+    Rule rule = member.rule();
+    long lastDueStartMs = nowMs - rule.settleMs() - rule.withinMs();
+    if (firstMs <= lastDueStartMs
+        && events.get(0).time() == firstMs
+        && isHit(rule, member.judge().probability(events, work))) {
+      return Status.MATCH;
+    }
+    List<Event> open = events.stream().filter(event -> event.time() > lastDueStartMs).toList();
+    return open.size() == events.size() || isHit(rule, member.judge().standing(open, work))
+        ? Status.PENDING
+        : Status.UNKNOWN;
+  }
+
+  private static boolean isHit(Rule rule, double probability) {
+    return probability > 0 && probability >= rule.threshold() - Rule.TOLERANCE;
+  }
+
   private static boolean reachesBackTo(
       long firstMs, Lane lane, EventSearch search, Findings findings) {
     EventCursor next = findings.next();
     return search.sinceMs() <= firstMs
         && (next == null || next.savedAtMs() < firstMs - 2 * Time.EARLIEST_MS)
-
-        // Sites also give the earlier events that a long lane needs.
-        && (lane.selection() != null
-            || findings.keptFromMs().entrySet().stream()
-                .noneMatch(site -> lane.covers(site.getKey()) && site.getValue() > firstMs));
+        && findings.reachBackTo(firstMs, lane);
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.memory.MemoryBudget;
@@ -56,7 +57,7 @@ public record ShardEnvironment(
     boolean isOfLevel9 = alertLog.catalog().level().allows(FeatureLevel.V9);
     Command.Alert allowed = isOfLevel9 ? alert : alert.withSummary(null);
     return proposer.propose(
-        allowed.withUnheard(unheard).withSeats(sites.seats()),
+        Evidence.trimmed(allowed, rule).withUnheard(unheard).withSeats(sites.seats()),
         proposer.outbox().shownBy(alert, rule),
         isOfLevel9 && !alert.unheard().isEmpty() ? readPosition : AlertProposer.UNFENCED);
   }

@@ -1,16 +1,17 @@
 package dev.insitu.coordinator.catalog;
 
 import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
-import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
-import dev.insitu.rules.Schema;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
@@ -22,17 +23,23 @@ class RuleMeaningTest {
   private static final long DAY_MS = 86_400_000;
   private static final String COLUMNS = "k TEXT, a INT, t TEXT";
 
-  private final AlertLogStateMachine log = new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
+  private final AlertLogStateMachine log =
+      new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
   private long nowMs = 1_000 * DAY_MS;
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
           V12 | t IN ('x', 'y') | t = 'x'      | true
           V12 | t LIKE 'x%'     | t LIKE 'xy%' | true
           V12 | t LIKE 'xy%'    | t LIKE 'x%'  | false
           V11 | t IN ('x', 'y') | t = 'x'      | false
           """)
-  void aNarrowerTestKeepsTheInstant(FeatureLevel level, String first, String second, boolean keeps) {
+  void aNarrowerTestKeepsTheInstant(
+      FeatureLevel level, String first, String second, boolean keeps) {
     found(level);
     long firstMs = put(rule(7, first));
 
@@ -79,7 +86,12 @@ class RuleMeaningTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"NULL TEXT NULL, false", "NULL INT NULL, false", "END INT NULL, true", "SUM INT NULL, true"})
+  @CsvSource({
+    "NULL TEXT NULL, false",
+    "NULL INT NULL, false",
+    "END INT NULL, true",
+    "SUM INT NULL, true"
+  })
   void aColumnThatWouldChangeARuleIsNotAdded(String column, boolean added) {
     found(FeatureLevel.V12, rule(7, "CASE WHEN a > 6 THEN a ELSE NULL END > 8 AND t IN LIST hot"));
     apply(new Command.PutStream(stream(COLUMNS + ", " + column), nowMs));
@@ -89,7 +101,8 @@ class RuleMeaningTest {
   }
 
   private static String rule(int days, String where) {
-    return "CREATE RULE r ON s PARTITION BY k WITHIN %d DAYS FROM NOW WHERE %s HAVING COUNT(*) >= 3".formatted(days, where);
+    return "CREATE RULE r ON s PARTITION BY k WITHIN %d DAYS FROM NOW WHERE %s HAVING COUNT(*) >= 3"
+        .formatted(days, where);
   }
 
   private static Schema stream(String columns) {
@@ -97,11 +110,14 @@ class RuleMeaningTest {
   }
 
   private void found(FeatureLevel level, String... rules) {
-    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, List.of(stream(COLUMNS)), List.of(rules), nowMs, level));
+    apply(
+        new Command.Found(
+            "c0", 1, Plan.ADAPTIVE, List.of(stream(COLUMNS)), List.of(rules), nowMs, level));
   }
 
   private long putShadow(String text) {
-    return put(Shadow.nameOf("r"), Shadow.of(Script.parseRule(text, log.catalog().streams())).text());
+    return put(
+        Shadow.nameOf("r"), Shadow.of(Script.parseRule(text, log.catalog().streams())).text());
   }
 
   private long put(String text) {
@@ -112,7 +128,8 @@ class RuleMeaningTest {
   private long put(String name, String text) {
     nowMs += 60_000;
     apply(new Command.PutRule(text, nowMs));
-    RuleVersion put = Objects.requireNonNull(Objects.requireNonNull(log.ruleSet().named().get(name)).preparing());
+    RuleVersion put =
+        Objects.requireNonNull(Objects.requireNonNull(log.ruleSet().named().get(name)).preparing());
     apply(new Command.ActivateRule(name, put.version(), nowMs));
     return log.ruleSet().held().countsFromMs(put.rule());
   }

@@ -1,8 +1,8 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.Numbers;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -55,7 +55,8 @@ final class Narrowing {
     List<Value> barred = onlyValues(normalized(wanted, true));
     if (barred != null) {
       return barred.stream().allMatch(value -> gives(false, given, operand, value));
-    } else if (given instanceof Predicate.Compare tight && wanted instanceof Predicate.Compare loose) {
+    } else if (given instanceof Predicate.Compare tight
+        && wanted instanceof Predicate.Compare loose) {
       return isTighter(tight, loose);
     } else if (given instanceof Predicate.Not one && wanted instanceof Predicate.Not other) {
       return extendsPrefix(other.operand(), one.operand());
@@ -64,7 +65,8 @@ final class Narrowing {
   }
 
   private static boolean extendsPrefix(Predicate one, Predicate other) {
-    return one instanceof Predicate.StartsWith longer && other instanceof Predicate.StartsWith shorter
+    return one instanceof Predicate.StartsWith longer
+        && other instanceof Predicate.StartsWith shorter
         && longer.prefix().startsWith(shorter.prefix());
   }
 
@@ -77,13 +79,17 @@ final class Narrowing {
     } else if (test instanceof Predicate.StartsWith starts) {
       return new Predicate.ColumnRef(starts.column());
     }
-    return test instanceof Predicate.Compare it && it.right() instanceof Predicate.Literal constant
-        && !(constant.value() instanceof Value.Absent) ? it.left() : null;
+    return test instanceof Predicate.Compare it
+            && it.right() instanceof Predicate.Literal constant
+            && !(constant.value() instanceof Value.Absent)
+        ? it.left()
+        : null;
   }
 
   /** The values that pass a single test, if it lists them. */
   private static @Nullable List<Value> onlyValues(Predicate test) {
-    if (test instanceof Predicate.Compare it && it.operator() == Predicate.Operator.EQUAL
+    if (test instanceof Predicate.Compare it
+        && it.operator() == Predicate.Operator.EQUAL
         && it.right() instanceof Predicate.Literal constant) {
       return List.of(constant.value());
     }
@@ -91,7 +97,8 @@ final class Narrowing {
   }
 
   /** Whether the test surely has this answer where the operand has this value. */
-  private static boolean gives(boolean answer, Predicate test, Predicate.Operand operand, Value value) {
+  private static boolean gives(
+      boolean answer, Predicate test, Predicate.Operand operand, Value value) {
     if (test instanceof Predicate.Not not) {
       return gives(!answer, not.operand(), operand, value);
     } else if (answer && test instanceof Predicate.Or or) {
@@ -104,12 +111,16 @@ final class Narrowing {
       return value instanceof Value.Text text && answer == text.text().startsWith(starts.prefix());
     }
     Predicate.Compare compare = (Predicate.Compare) test;
-    return holds(value, answer ? compare.operator() : compare.operator().negated(), ((Predicate.Literal) compare.right()).value());
+    return holds(
+        value,
+        answer ? compare.operator() : compare.operator().negated(),
+        ((Predicate.Literal) compare.right()).value());
   }
 
   private static boolean holds(Value left, Predicate.Operator operator, Value right) {
     if (left instanceof Value.Text && right instanceof Value.Text) {
-      return operator == (left.equals(right) ? Predicate.Operator.EQUAL : Predicate.Operator.NOT_EQUAL);
+      return operator
+          == (left.equals(right) ? Predicate.Operator.EQUAL : Predicate.Operator.NOT_EQUAL);
     } else if (!isNumber(left) || !isNumber(right)) {
       return false;
     }

@@ -1,11 +1,11 @@
 package dev.insitu.protocol.catalog;
 
-import java.util.function.BiPredicate;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.util.List;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -32,20 +32,25 @@ public enum Overlap {
   /** Like {@link #ALL}, but it also knows NOT, prefixes and expressions. */
   static boolean narrows(Rule one, Rule other) {
     Prover prover = new Prover(one.stream(), Narrowing::implies);
-    Predicate wanted = Relevance.predicatesOf(other.body()).map(Narrowing::normalized).reduce(Predicate.Or::new).orElseThrow();
-    return Relevance.predicatesOf(one.body()).allMatch(test -> prover.implies(Narrowing.normalized(test), wanted));
+    Predicate wanted =
+        Relevance.predicatesOf(other.body())
+            .map(Narrowing::normalized)
+            .reduce(Predicate.Or::new)
+            .orElseThrow();
+    return Relevance.predicatesOf(one.body())
+        .allMatch(test -> prover.implies(Narrowing.normalized(test), wanted));
   }
 
   /** Knows AND, OR, and the comparisons of a column with constants. */
   private static final class Prover {
     private final Schema stream;
- private final BiPredicate<Predicate, Predicate> otherProof;
+    private final BiPredicate<Predicate, Predicate> otherProof;
 
     /** Once they are used up, nothing more is proven. */
     private int stepsLeft = 10_000;
 
     Prover(Schema stream, BiPredicate<Predicate, Predicate> otherProof) {
- this.otherProof = otherProof;
+      this.otherProof = otherProof;
       this.stream = stream;
     }
 
@@ -63,7 +68,7 @@ public enum Overlap {
       return (a instanceof Predicate.And and && (implies(and.left(), b) || implies(and.right(), b)))
           || (b instanceof Predicate.Or or && (implies(a, or.left()) || implies(a, or.right())))
           || (compareOneColumn(a, b) && probes(a, b).allMatch(it -> !holds(a, it) || holds(b, it)))
- || (stepsLeft >= 0 && otherProof.test(a, b));
+          || (stepsLeft >= 0 && otherProof.test(a, b));
     }
 
     /** An uncertain value may satisfy both in different worlds, so only certain ones prove this. */

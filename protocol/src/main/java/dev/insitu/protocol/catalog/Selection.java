@@ -1,13 +1,11 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Evaluator;
-import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Value;
 
 /**
  * What sites archive for a long lane: the events that are relevant to one rule, with the columns
@@ -29,8 +27,9 @@ public record Selection(Rule rule, Evaluator evaluator) {
     return Lane.haveSameKeys(kept, other)
         && new Projection(kept.columns()).covers(new Projection(other.columns()))
         && (Relevance.predicatesOf(other.body())
-            .allMatch(
-                test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it))) || (level.allows(FeatureLevel.V12) && Overlap.narrows(other, kept)));
+                .allMatch(
+                    test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it)))
+            || (level.allows(FeatureLevel.V12) && Overlap.narrows(other, kept)));
   }
 
   /** It compares each pair of simple tests at most once, and so misses some implications. */
@@ -54,5 +53,4 @@ public record Selection(Rule rule, Evaluator evaluator) {
         && wanted instanceof Predicate.Compare loose
         && Narrowing.isTighter(tight, loose);
   }
-
 }

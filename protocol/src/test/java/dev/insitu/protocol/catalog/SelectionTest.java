@@ -1,18 +1,18 @@
 package dev.insitu.protocol.catalog;
 
-import dev.insitu.rules.Value;
-import org.junit.jupiter.api.Test;
-import java.util.stream.Stream;
-import java.util.SplittableRandom;
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
-import dev.insitu.rules.Evaluator;
-import dev.insitu.rules.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -58,14 +58,19 @@ class SelectionTest {
     SplittableRandom random = new SplittableRandom(1);
     List<Rule> rules = Stream.generate(() -> rule(anyTest(random, 2))).limit(400).toList();
     List<Event> events = Stream.generate(() -> anyEvent(random)).limit(300).toList();
-    List<List<Event>> read = rules.stream().map(rule -> events.stream().filter(Evaluator.of(rule)::isRelevant).toList()).toList();
+    List<List<Event>> read =
+        rules.stream()
+            .map(rule -> events.stream().filter(Evaluator.of(rule)::isRelevant).toList())
+            .toList();
     int covered = 0;
     for (int kept = 0; kept < rules.size(); kept++) {
       Set<Event> archived = new HashSet<>(read.get(kept));
       for (int other = 0; other < rules.size(); other++) {
         if (Selection.covers(rules.get(kept), rules.get(other))) {
           covered++;
-          assertThat(archived.containsAll(read.get(other))).as("%s covers %s", rules.get(kept).text(), rules.get(other).text()).isTrue();
+          assertThat(archived.containsAll(read.get(other)))
+              .as("%s covers %s", rules.get(kept).text(), rules.get(other).text())
+              .isTrue();
         }
       }
     }
@@ -73,19 +78,46 @@ class SelectionTest {
   }
 
   private static String anyTest(SplittableRandom random, int depth) {
-    List<String> forms = List.of("a = %d", "a <> %d", "a < %d.5", "%d <= a", "a IN (%d, %d)", "a IS NULL", "a / 2 > %d", "a / 2 = %d", "a / 2 = %d.5",
-        "d IN (0.%d, %d)", "d = 0.%d", "d = 0.%d5", "d > 0.%d", "t = '%d'", "t < '%d'", "t IN ('%d', '%d')", "t LIKE '%d%%'", "t LIKE '%d%d%%'");
+    List<String> forms =
+        List.of(
+            "a = %d",
+            "a <> %d",
+            "a < %d.5",
+            "%d <= a",
+            "a IN (%d, %d)",
+            "a IS NULL",
+            "a / 2 > %d",
+            "a / 2 = %d",
+            "a / 2 = %d.5",
+            "d IN (0.%d, %d)",
+            "d = 0.%d",
+            "d = 0.%d5",
+            "d > 0.%d",
+            "t = '%d'",
+            "t < '%d'",
+            "t IN ('%d', '%d')",
+            "t LIKE '%d%%'",
+            "t LIKE '%d%d%%'");
     return switch (depth == 0 ? 0 : random.nextInt(5)) {
       case 2 -> "NOT (" + anyTest(random, depth - 1) + ")";
       case 3 -> "(" + anyTest(random, depth - 1) + " AND " + anyTest(random, depth - 1) + ")";
       case 4 -> "(" + anyTest(random, depth - 1) + " OR " + anyTest(random, depth - 1) + ")";
-      default -> forms.get(random.nextInt(forms.size())).formatted(random.nextInt(3), random.nextInt(3));
+      default ->
+          forms.get(random.nextInt(forms.size())).formatted(random.nextInt(3), random.nextInt(3));
     };
   }
 
   private static Event anyEvent(SplittableRandom random) {
-    return new Event(0, "s0", Stream.<Value>of(new Value.Int(random.nextInt(-1, 6)), new Value.Int(0), new Value.Text("" + random.nextInt(24)), new Value.Int(random.nextInt(-1, 22)))
-        .map(value -> random.nextInt(8) == 0 ? Value.ABSENT : value).toList());
+    return new Event(
+        0,
+        "s0",
+        Stream.<Value>of(
+                new Value.Int(random.nextInt(-1, 6)),
+                new Value.Int(0),
+                new Value.Text("" + random.nextInt(24)),
+                new Value.Int(random.nextInt(-1, 22)))
+            .map(value -> random.nextInt(8) == 0 ? Value.ABSENT : value)
+            .toList());
   }
 
   private static Rule rule(String where) {

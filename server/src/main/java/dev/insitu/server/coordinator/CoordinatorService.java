@@ -36,6 +36,7 @@ import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.memory.TableMemory;
+import dev.insitu.coordinator.sites.LostEvents;
 import dev.insitu.host.config.Connections;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
@@ -341,6 +342,11 @@ final class CoordinatorService implements CoordinatorApi {
   public CompletableFuture<Findings> investigate(EventSearch search) {
     FeatureGate.require(catalog(), FeatureLevel.V9, "investigations");
     return runtime.forClient(investigations.ask(search), "this node is too busy to ask the sites");
+  }
+
+  @Override
+  public LostEvents lostEvents() {
+    return LostEvents.of(runtime.topology().siteList(), logService.state());
   }
 
   @Override

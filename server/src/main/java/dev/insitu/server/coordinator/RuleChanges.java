@@ -1,6 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.coordinator.catalog.CapturedWords;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.api.http.Precondition;
@@ -9,6 +8,7 @@ import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.CoordinatorApi.Asked;
 import dev.insitu.api.routes.CoordinatorApi.Deletion;
+import dev.insitu.coordinator.catalog.CapturedWords;
 import dev.insitu.coordinator.catalog.NamedRule;
 import dev.insitu.coordinator.catalog.PreparationLimit;
 import dev.insitu.coordinator.catalog.RuleSet;
@@ -262,7 +262,7 @@ final class RuleChanges {
               Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
               old.ifPresent(stream -> requireEvolution(stream, wanted));
               requireRoom(before.catalog().streams(), wanted);
- requireSameMeanings(before.ruleSet(), wanted);
+              requireSameMeanings(before.ruleSet(), wanted);
               return new Command.PutStream(wanted, runtime.nowMs());
             })
         .thenCompose(
@@ -285,8 +285,9 @@ final class RuleChanges {
                       // this one.
                       if (SchemaEvolution.refusal(wanted, stream).isPresent()) {
                         requireEvolution(stream, wanted);
- requireSameMeanings(after.ruleSet(), wanted); }
- return stream;
+                        requireSameMeanings(after.ruleSet(), wanted);
+                      }
+                      return stream;
                     }))
         .thenApplyAsync(
             Function.identity(), CompletableFuture.delayedExecutor(NOTICE_MS, MILLISECONDS));
@@ -302,9 +303,11 @@ final class RuleChanges {
   }
 
   private static void requireSameMeanings(RuleSet rules, Schema wanted) {
-    CapturedWords.refusal(rules.held(), rules.catalog().streams(), wanted).ifPresent(reason -> {
-      throw new Problem(409, reason + "; choose another name").with("reason", reason);
-    });
+    CapturedWords.refusal(rules.held(), rules.catalog().streams(), wanted)
+        .ifPresent(
+            reason -> {
+              throw new Problem(409, reason + "; choose another name").with("reason", reason);
+            });
   }
 
   private static void requireEvolution(Schema stream, Schema wanted) {

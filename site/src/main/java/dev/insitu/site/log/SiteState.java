@@ -1,10 +1,9 @@
 package dev.insitu.site.log;
 
-import java.util.stream.LongStream;
-import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneCompiler;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
@@ -35,6 +34,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -464,18 +464,21 @@ public final class SiteState {
   }
 
   /**
-   * The longest window for which the lane needs all of the site's events, or 0. A long lane
-   * does only until its archive has been filled. Its rules of up to a day also do until its lists
-   * are, since their events are then selected anew.
+   * The longest window for which the lane needs all of the site's events, or 0. A long lane does
+   * only until its archive has been filled. Its rules of up to a day also do until its lists are,
+   * since their events are then selected anew.
    */
   private long wholeWindowMs(LaneCache cache) {
     Lane lane = cache.lane();
     if (cache.archive() == null || cache.rules().stream().noneMatch(RuleState::isOpen)) {
       return lane.withinMs();
     } else if (catalog.extras().getFilledListsList().containsAll(lane.lists())) {
-      return 0; }
- LongStream windowsMs = catalog.level().allows(FeatureLevel.V12)
-        ? lane.members().stream().mapToLong(LaneRule::withinMs) : LongStream.of(lane.withinMs());
+      return 0;
+    }
+    LongStream windowsMs =
+        catalog.level().allows(FeatureLevel.V12)
+            ? lane.members().stream().mapToLong(LaneRule::withinMs)
+            : LongStream.of(lane.withinMs());
     return windowsMs.filter(withinMs -> withinMs <= Time.LONGEST_WHOLE_WINDOW_MS).max().orElse(0);
   }
 

@@ -1,6 +1,8 @@
 package dev.insitu.site.lookup;
 
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.FoundEvent;
+import dev.insitu.protocol.proto.ArchiveReach;
 import dev.insitu.protocol.proto.EventPlace;
 import dev.insitu.protocol.proto.EventQuestion;
 import dev.insitu.rules.Event;
@@ -83,6 +85,29 @@ record ArchivedKey(List<LaneCache> lanes, EventQuestion question) {
     return copies.stream()
         .reduce(ArchivedKey::merge)
         .filter(it -> !question.getBefore().hasSeq() || it.seq() < question.getBefore().getSeq());
+  }
+
+  /**
+   * How far back each lane's archive reaches.
+   *
+   * @param given the numbers of an answer's last events, which the archives have given
+   * @param firstPosition the position of the first of those in the answer
+   */
+  List<ArchiveReach> reaches(LongList given, int firstPosition) {
+    List<ArchiveReach> reaches = new ArrayList<>();
+    for (LaneCache lane : lanes) {
+      ArchiveReach.Builder reach = ArchiveReach.newBuilder().setLane(lane.lane().id());
+      if (lane.store().keptFromMs() > Time.MIN_TIME) {
+        reach.setKeptFromMs(lane.store().keptFromMs());
+      }
+      for (int i = 0; i < given.size(); i++) {
+        if (lane.store().timeOf(given.getLong(i)) == Time.MAX_TIME) {
+          reach.addForeignEvents(firstPosition + i);
+        }
+      }
+      reaches.add(reach.build());
+    }
+    return reaches;
   }
 
   private static FoundEvent merge(FoundEvent one, FoundEvent other) {

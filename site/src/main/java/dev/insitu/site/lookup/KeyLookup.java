@@ -53,6 +53,9 @@ public final class KeyLookup {
   private final FoundEvent.Packer found;
   private int count;
 
+  /** The numbers of the last events that were found, which came from the archives. */
+  private final LongList fromArchives = new LongArrayList();
+
   /** The events from this number on have been searched. */
   private long searchedFrom;
 
@@ -147,7 +150,9 @@ public final class KeyLookup {
     }
     long keptFromMs = from > neededFrom ? store.datedBeforeMs(from - 1) : store.keptFromMs(stream);
     if (keptFromMs > sinceMs) {
-      answer.setKeptFromMs(keptFromMs);
+      answer
+          .setKeptFromMs(keptFromMs)
+          .addAllArchives(archived.reaches(fromArchives, count - fromArchives.size()));
     }
     return answer.build();
   }
@@ -162,6 +167,7 @@ public final class KeyLookup {
         return archived.placeOf(candidates.getLong(i));
       } else if (event.isPresent()) {
         found.add(event.get());
+        fromArchives.add(candidates.getLong(i));
         count++;
       }
     }
