@@ -88,7 +88,8 @@ public final class InheritedWindows {
 
   private long firstEndMs(LaneState lane, LaneRule rule) {
     int beatMs = lane.context().beatMs();
-    long dueMs = Math.max(owedBeat, Time.MIN_TIME / beatMs) * beatMs;
+    // A beat judges the windows that have fallen due since the one before.
+    long dueMs = (Math.max(owedBeat, Time.MIN_TIME / beatMs) - 1) * beatMs + 1;
     return Math.max(rule.fromMs(), dueMs - rule.rule().settleMs());
   }
 }
