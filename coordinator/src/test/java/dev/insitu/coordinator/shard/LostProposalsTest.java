@@ -15,6 +15,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class LostProposalsTest {
   private static final int CALLS = 400;
   private static final int WINDOW = 100;
+
   /** With a call in each millisecond, every full window is a hit. */
   private static final String RULES =
       """
@@ -27,7 +28,10 @@ class LostProposalsTest {
   void anAlertStandsForEveryHit(String clause, int seeds) {
     for (int seed = 0; seed < seeds; seed++) {
       ScriptedShard owner = new ScriptedShard(Script.parse(RULES.formatted(clause)));
-      owner.acquire(0, ShardBatch.Kind.NEWS, IntStream.rangeClosed(1, CALLS).mapToObj(LostProposalsTest::call).toList());
+      owner.acquire(
+          0,
+          ShardBatch.Kind.NEWS,
+          IntStream.rangeClosed(1, CALLS).mapToObj(LostProposalsTest::call).toList());
       SplittableRandom random = new SplittableRandom(seed);
       for (int step = 0; step < 2_000; step++) {
         switch (random.nextInt(3)) {
@@ -44,11 +48,9 @@ class LostProposalsTest {
     }
   }
 
-    private static Statement.OfKey call(int timeMs) {
-      List<Value> values =
-          List.of(
-              new Value.Text("+1"), new Value.Chance(0.5), new Value.Int(460 + timeMs * 37 % 61));
-      return new Statement.Push(0, "+1", timeMs, 1, timeMs, values);
-    }
-
+  private static Statement.OfKey call(int timeMs) {
+    List<Value> values =
+        List.of(new Value.Text("+1"), new Value.Chance(0.5), new Value.Int(460 + timeMs * 37 % 61));
+    return new Statement.Push(0, "+1", timeMs, 1, timeMs, values);
+  }
 }

@@ -51,7 +51,9 @@ class SettlingMatchExpiresTest {
     "REPLACED, STUCK_WORKERS"
   })
   void itGetsAnAlertOrAGap(Version version, Fault fault) {
-    Stage stage = new Stage(STREAM + RULE.formatted(2));
+    // A rule that the cluster starts with never lags.
+    Stage stage = new Stage(STREAM);
+    append(stage, new Command.PutRule(RULE.formatted(2), stage.active().nowMs()));
     stage.pass(20_000);
     long endMs = stage.active().nowMs();
     stage.call("s0", 2, 1, endMs);
@@ -61,7 +63,7 @@ class SettlingMatchExpiresTest {
         version == Version.DELETED
             ? new Command.DeleteRule("pair", nowMs)
             : new Command.PutRule(RULE.formatted(20), nowMs);
-    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(change)));
+    append(stage, change);
     stage.pass(55 * MINUTE_MS);
 
     suffer(stage, fault, 15 * MINUTE_MS);
@@ -72,6 +74,10 @@ class SettlingMatchExpiresTest {
     } else {
       assertThat(stage.alerts()).extracting(Command.Alert::endMs).containsExactly(endMs);
     }
+  }
+
+  private static void append(Stage stage, Command change) {
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(change)));
   }
 
   private static void suffer(Stage stage, Fault fault, long spanMs) {
@@ -99,7 +105,11 @@ class SettlingMatchExpiresTest {
         stage.pass(spanMs);
         stage.world.coordinators.forEach(it -> it.losesEntries = false);
       }
-      case LAG -> stage.pauseRule("s0", 0, spanMs);
+      case LAG -> {
+        stage.pauseRule("s0", 0, 1_000);
+        stage.save("s0", List.of("late"), 1, stage.active().nowMs() - 56 * MINUTE_MS);
+        stage.pauseRule("s0", 0, spanMs);
+      }
     }
   }
 }

@@ -8,10 +8,12 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule is replaced while a site is cut off. */
 class ReplacedRuleTest {
@@ -43,6 +45,19 @@ class ReplacedRuleTest {
             stage.world.alertLog.entries().stream().flatMap(it -> CommandCodec.decode(it).stream()))
         .filteredOn(Command.Alert.class::isInstance)
         .containsExactlyElementsOf(stage.alerts().stream().map(it -> it.withSeats(3)).toList());
+  }
+
+  @Test
+  @ExpectedToFail(value = "Its alert was due before the change.", withExceptions = KnownBug.class)
+  void aWindowThatIsDatedAheadIsAnsweredByTheVersionInForceAtItsEnd() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.call("s0", 2, 0.9, stage.active().nowMs() + 30_000);
+    stage.pass(3_000);
+    replace(stage, "0.6", "0.7");
+    stage.pass(40_000);
+
+    assertThat(stage.alerts()).hasSize(1);
+    KnownBug.breaks(() -> assertThat(stage.alerts().get(0).version()).isEqualTo(2));
   }
 
   @Test
