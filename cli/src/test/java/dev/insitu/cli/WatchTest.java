@@ -20,6 +20,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What writers and operators do to a followed file neither doubles, drops nor changes a row. */
 class WatchTest extends SendFixture {
@@ -120,7 +121,7 @@ class WatchTest extends SendFixture {
   @Test
   void rowsAreReadByTheNearestHeaderAlsoAfterARestart() throws Exception {
     watch(NEVER_SECONDS);
-    append("a.csv", "n,note\n0,70\nNote,N\n71,1\n");
+    append("a.csv", "n,note\n0,70\n\ufeffNote,N\n71,1\n");
     assertSaved(2);
     watch(NEVER_SECONDS);
     append("a.csv", "72,2\nn,note,time\n9,9,\nn,note\n3,73\n");
@@ -220,6 +221,19 @@ class WatchTest extends SendFixture {
     append("a.csv", "2024-10-27 02:02:00,,2\n");
     append("b.csv", HEADER + "2024-10-27 02:03:00,,3\n");
     assertSaved(4);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "send does not know the rows that --watch has sent",
+      withExceptions = AssertionError.class)
+  void aFollowedFileThatIsAlsoSentByHandIsSavedOnce() throws Exception {
+    Path file = append("a.csv", HEADER + rows(0, 3));
+    watch(NEVER_SECONDS);
+    TestCluster.await(() -> site.numbers().size() == 3);
+    site.send(file);
+
+    assertThat(site.numbers()).doesNotHaveDuplicates();
   }
 
   private void export(String text) throws IOException {

@@ -2,6 +2,7 @@ package dev.insitu.cli.backup;
 
 import dev.insitu.api.backup.BackupReader;
 import dev.insitu.cli.Output;
+import dev.insitu.cli.Rereadable;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import java.io.IOException;
@@ -73,6 +74,6 @@ public final class BackupCommand implements Callable<Integer> {
   @Command(
       description = "Checks every byte of a backup, and says what it holds. It needs no cluster.")
   void verify(@Mixin Output to, @Parameters(paramLabel = "FILE") Path backup) throws IOException {
-    Contents.of(backup).print(to, backup);
+    Contents.of(Rereadable.of(backup)).print(to, backup);
   }
 }

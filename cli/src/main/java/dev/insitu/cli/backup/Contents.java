@@ -15,12 +15,12 @@ import java.util.List;
 import java.util.Map;
 
 /** What a backup holds. To read that is to check the whole file. */
-record Contents(BackupHead head, Map<String, Long> counts) {
+record Contents(BackupHead head, long bytes, Map<String, Long> counts) {
   static Contents of(Path file) throws IOException {
     try (BackupReader reader = new BackupReader(file);
         Progress progress = new Progress("checking", Files.size(file) >> 20, " MB")) {
       BackupHead head = reader.next().getHead();
-      Contents contents = new Contents(head, new LinkedHashMap<>());
+      Contents contents = new Contents(head, Files.size(file), new LinkedHashMap<>());
       contents.add("streams", head.getStreamsCount());
       List.of("rules", "rule_versions", "lists", "list_entries")
           .forEach(kind -> contents.add(kind, 0));
@@ -61,7 +61,6 @@ record Contents(BackupHead head, Map<String, Long> counts) {
   }
 
   void print(Output output, Path file) throws IOException {
-    long bytes = Files.size(file);
     ObjectNode json =
         Output.JSON
             .createObjectNode()

@@ -6,6 +6,7 @@ import dev.insitu.api.backup.BackupReader;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.Progress;
+import dev.insitu.cli.Rereadable;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.RuleRestore;
@@ -48,6 +49,7 @@ public final class RestoreCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
+    file = Rereadable.of(file);
     RestoreSteps steps = new RestoreSteps(coordinators, Contents.of(file).head());
     List<Schema> lacking = lackingStreams(steps);
     ObjectNode report = Output.JSON.createObjectNode();

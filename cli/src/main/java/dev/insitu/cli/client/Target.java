@@ -1,6 +1,7 @@
 package dev.insitu.cli.client;
 
 import com.nimbusds.oauth2.sdk.AuthorizationGrant;
+import dev.insitu.cli.Rereadable;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import java.io.IOException;
@@ -41,6 +42,7 @@ public final class Target {
       description = "The certificate to trust for https; or set INSITU_AUTHORITY.")
   private @Nullable Path authority;
 
+  private @Nullable String tokenOfFile;
   private final Map<String, String> environment;
 
   Target() {
@@ -97,7 +99,7 @@ public final class Target {
     }
     LocalCluster cluster = LocalCluster.at(folder);
     return new Nodes(
-        cluster.nodes().stream().map(LocalNode::url).toList(), cluster.token(), authority);
+        cluster.nodes().stream().map(LocalNode::url).toList(), cluster.token(), authority());
   }
 
   public Nodes coordinators() throws IOException {
@@ -116,7 +118,7 @@ public final class Target {
             .filter(it -> it.name().equals(name))
             .findAny()
             .orElseThrow(() -> new IllegalArgumentException("the cluster has no node " + name));
-    return new Nodes(List.of(node.url()), cluster.token(), authority);
+    return new Nodes(List.of(node.url()), cluster.token(), authority());
   }
 
   /** The members of a site of a local cluster, or for null its coordinators; else those given. */
@@ -138,17 +140,29 @@ public final class Target {
                         .distinct()
                         .toList()));
       }
-      return new Nodes(members, cluster.token(), authority);
+      return new Nodes(members, cluster.token(), authority());
     }
     List<String> urls = checkedUrls();
-    String given =
-        tokenFile != null ? Files.readString(tokenFile) : environment.get("INSITU_TOKEN");
-    return given == null ? signedIn() : new Nodes(urls, given.strip(), authority);
+    String given = tokenFile != null ? tokenIn(tokenFile) : environment.get("INSITU_TOKEN");
+    return given == null ? signedIn() : new Nodes(urls, given.strip(), authority());
+  }
+
+  /** A file is read anew each time, which a pipe can't be. */
+  private synchronized String tokenIn(Path file) throws IOException {
+    if (tokenOfFile == null || Files.isRegularFile(file)) {
+      tokenOfFile = Files.readString(file);
+    }
+    return tokenOfFile;
+  }
+
+  private synchronized @Nullable Path authority() throws IOException {
+    authority = authority == null ? null : Rereadable.of(authority);
+    return authority;
   }
 
   /** The nodes given, for a call that needs no token. */
   public Nodes anonymous() throws IOException {
-    return new Nodes(checkedUrls(), "", authority);
+    return new Nodes(checkedUrls(), "", authority());
   }
 
   /**
@@ -172,7 +186,7 @@ public final class Target {
                 () ->
                     new IllegalArgumentException(
                         "--url needs a token, in INSITU_TOKEN or --token-file, or else 'insitu login'"));
-    return new Nodes(checkedUrls(), session::token, authority);
+    return new Nodes(checkedUrls(), session::token, authority());
   }
 
   private List<String> checkedUrls() {

@@ -8,9 +8,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +45,7 @@ final class Recognition {
   private final List<Overlap> overlaps = new ArrayList<>();
 
   /** Those whose first good row this file has too. The others had its name, or an earlier one. */
-  private final List<Overlap> sameStart;
+  private final Set<Overlap> sameStart;
 
   private final String unendedLine;
   private final long latestGeneration;
@@ -59,7 +61,10 @@ final class Recognition {
     this.complete = complete;
     start = FileStart.of(top.open());
     List<Bookmark> related = withSameStart();
-    sameStart = related.stream().map(this::overlapWith).toList();
+    sameStart =
+        related.stream()
+            .map(this::overlapWith)
+            .collect(Collectors.toCollection(LinkedHashSet::new));
     List<Bookmark> namesakes = ledger.bookmarks().stream().filter(this::hasName).toList();
     latestGeneration = namesakes.stream().mapToLong(Bookmark::generation).max().orElse(0);
     overlaps.addAll(sameStart);
@@ -211,7 +216,7 @@ final class Recognition {
       } else if (furthest != null && related && other.lines < furthest.lines) {
         // The file that was read further differed from it in the same place, and passed.
         continue;
-      } else if (other.sharesLaterRows(top.open(), related)
+      } else if ((start.timed() && other.sharesLaterRows(top.open(), related))
           || (related && isNoChance(other) && isInDoubt(other))) {
         ledger.onChangedVersion(start.fingerprint(), other.bookmark);
         throw changed(other);

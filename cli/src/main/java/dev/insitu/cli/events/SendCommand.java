@@ -4,6 +4,7 @@ import dev.insitu.cli.Failures;
 import dev.insitu.cli.FileFormOptions;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.Progress;
+import dev.insitu.cli.Rereadable;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.StreamsCommand;
@@ -13,8 +14,6 @@ import dev.insitu.reference.trace.Lines;
 import dev.insitu.reference.trace.TraceException;
 import dev.insitu.rules.Schema;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -281,12 +280,7 @@ public final class SendCommand implements Callable<Integer> {
     }
     Path copy = copies.get(file);
     if (copy == null) {
-      copy = Files.createTempFile("insitu-send", "");
-      copy.toFile().deleteOnExit();
-      try (InputStream pipe = Lines.bytesOf(file);
-          OutputStream out = Files.newOutputStream(copy)) {
-        pipe.transferTo(out);
-      }
+      copy = Rereadable.of(file);
       copies.put(file, copy);
     }
     return Lines.open(Lines.nameOf(file), Files.newInputStream(copy));

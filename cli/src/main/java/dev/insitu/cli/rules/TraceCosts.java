@@ -1,5 +1,6 @@
 package dev.insitu.cli.rules;
 
+import dev.insitu.cli.Rereadable;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.cli.lab.SimulationRuns;
 import dev.insitu.cli.lab.TraceFiles;
@@ -14,8 +15,6 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -37,7 +36,7 @@ final class TraceCosts {
   private final Script script;
   private final Lists lists;
   private final Plan plan;
-  private final List<Trace.Part> parts;
+  private final List<Trace.Part> parts = new ArrayList<>();
   private final TimeUnitOption timeUnit;
 
   private final List<String> sites;
@@ -48,12 +47,10 @@ final class TraceCosts {
     this.script = script;
     this.lists = lists;
     this.plan = plan;
-    this.parts = files.stream().map(file -> TraceFiles.part(file, script)).toList();
     this.timeUnit = timeUnit;
-    for (Path file : parts.stream().map(Trace.Part::file).toList()) {
-      if (Files.exists(file) && !Files.isRegularFile(file)) {
-        throw new IllegalArgumentException(file + " has to be read twice, so it can't be a pipe");
-      }
+    for (String file : files) {
+      Trace.Part part = TraceFiles.part(file, script);
+      parts.add(new Trace.Part(Rereadable.of(part.file()), part.stream()));
     }
     try (Trace trace = Trace.open(parts, FileForm.of(timeUnit.newColumn()), note -> {})) {
       this.sites = trace.sites();

@@ -1,0 +1,29 @@
+# A file that was sent again had its rows doubled
+
+It was found by a tester (a model).
+
+## How it showed
+
+Rows were saved twice after a row that was set aside had been mended, after the stream had gained a column, after a run with `--only-site`,
+after a mended row had moved the end of another site's batch, and after an unfinished last line had grown.
+
+## Cause
+
+An earlier batch was found only by building its key and its body again. Both depend on all rows before it, on the stream's columns, and on where batches end.
+
+## Fix
+
+Before a batch leaves, `send` logs its key and a fingerprint of each row: the time and the values under their names, whether or not the stream has them.
+A later run passes over the rows of the logged batches that the site confirms. An unfinished last line is logged too, so that the longer row is set aside.
+The keys are those of 0.4.0, so a run without the log still finds the batches of an unchanged file.
+
+We looked for a fix without state. A site can only be asked about one key at a time, and a mended row does not show that it was mended, so every row of every file would cost a request.
+So a changed file is still doubled if it is sent from another machine. So is a file that only `--watch` has sent, as that keeps no such log beyond a parcel.
+
+## Test
+
+`SendAgainTest`.
+
+## Cost
+
+A SHA-256 and 8 bytes of disk for each row, in the user's state folder.
