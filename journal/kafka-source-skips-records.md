@@ -26,7 +26,7 @@ The note is a negative number among the refused offsets that a move has always c
 ## Cost
 
 Each batch from Kafka has ten more bytes. The consumer does not tell a topic's id, so we read it from a private field.
-A mirror of a topic has another id, so a site that is pointed at one reads it from its start.
+A mirror of a topic has another id, and [is recognized by its records](mirrors-and-restored-kafka.md). What follows holds below feature level 12.
 
 A broker that knows only earlier epochs may be a deposed leader, so the source waits for a better one. After a restore of Kafka from a backup it therefore fails, with that reason, until the topic is created anew.
 

@@ -14,7 +14,7 @@ Each topic id has bookmarks of its own (`TopicBookmarks`). The first keeps the n
 
 ## Cost
 
-A site never forgets a topic. Each that it has read keeps two to ten small entries a partition in every checkpoint.
+A site never forgets a topic. Each that it has read keeps up to 22 small entries a partition in every checkpoint.
 
 ## Test
 

@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.host.Folders;
 import dev.insitu.host.config.PortBlocks;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -205,6 +206,27 @@ final class Broker implements AutoCloseable {
       admin.deleteTopics(List.of(topic)).all().get();
     }
     create(topic);
+  }
+
+  /** Stops, copies all of its data to the folder, and starts again. */
+  void backUp(Path folder) throws IOException, InterruptedException {
+    close();
+    copyTree(log.resolveSibling("data"), folder);
+    start();
+  }
+
+  void restore(Path folder) throws IOException, InterruptedException {
+    close();
+    copyTree(folder, log.resolveSibling("data"));
+    start();
+  }
+
+  /** Kafka's indexes are large sparse files. */
+  private static void copyTree(Path from, Path to) throws IOException, InterruptedException {
+    Folders.delete(to);
+    if (new ProcessBuilder("cp", "-R", from.toString(), to.toString()).start().waitFor() != 0) {
+      throw new IOException(from + " was not copied");
+    }
   }
 
   /** The file that holds the records of the topic's first partition. */

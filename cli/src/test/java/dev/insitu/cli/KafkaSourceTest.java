@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Script;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.FutureTask;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.TopicPartition;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.io.TempDir;
 class KafkaSourceTest extends KafkaFixture {
   private static final String WITH_CHANNEL = "{\"n\":0,\"channel\":7}";
   private static Broker otherCluster;
+
+  private final long minuteMs = System.currentTimeMillis() / 60_000 * 60_000;
 
   @BeforeAll
   static void startOtherCluster(@TempDir Path folder) throws Exception {
@@ -47,6 +50,88 @@ class KafkaSourceTest extends KafkaFixture {
     }
 
     assertThat(saved).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L, 7L);
+  }
+
+  @Test
+  void aMirrorIsReadFromWhereItsOriginalWasLeftAndSoIsTheOriginalAfterwards() throws Exception {
+    broker.create("mirrored");
+    writeStamped("mirrored", 0, 3);
+    work("mirrored", 3);
+    writeStamped("mirrored", 3, 7);
+    switchCluster();
+    broker.create("mirrored");
+    writeStamped("mirrored", 0, 5);
+    work("mirrored", 2);
+    switchCluster();
+    work("mirrored", 2);
+
+    assertThat(saved).containsExactly(0L, 1L, 2L, 3L, 4L, 5L, 6L);
+  }
+
+  @Test
+  void whatALaggingMirrorMayRepeatIsADeadLetter() throws Exception {
+    broker.create("lagging");
+    writeStamped("lagging", 0, 4);
+    work("lagging", 4);
+    switchCluster();
+    broker.create("lagging", "lagging-dead");
+    writeStamped("lagging", 0, 3);
+    writeStamped("lagging", 4, 6);
+    work("lagging", 4);
+
+    assertThat(saved).containsExactly(0L, 1L, 2L, 3L, 4L, 5L);
+    assertThat(broker.read("lagging-dead")).hasSize(2);
+  }
+
+  /**
+   * After the restore, one topic is led in an earlier epoch than it was read in, and two in the
+   * same.
+   */
+  @Test
+  @Timeout(300)
+  void aKafkaThatIsRestoredIsReadOnFromItsFirstNewRecord(@TempDir Path folder) throws Exception {
+    List<String> topics = List.of("earlier", "same", "shorter");
+    for (String topic : topics) {
+      broker.create(topic, topic + "-dead");
+      write(topic, 0, 2);
+    }
+    broker.backUp(folder.resolve("backup"));
+    write("same", 2, 4);
+    work("same", 4);
+    write("shorter", 10, 20);
+    work("shorter", 12);
+    broker.close();
+    broker.start();
+    write("earlier", 2, 4);
+    work("earlier", 4);
+    broker.restore(folder.resolve("backup"));
+
+    for (String topic : topics) {
+      saved.clear();
+      write(topic, 4, 8);
+      work(topic, 4);
+      assertThat(saved).as(topic).containsExactly(4L, 5L, 6L, 7L);
+    }
+    assertThat(refused).isZero();
+  }
+
+  @Test
+  void recordsBelowABookmarkWithoutAnEpochAreNotPassedOver() throws Exception {
+    broker.create("bare", "bare-dead");
+    bookmarks.put("bare-0", 9L);
+    write("bare", 0, 2);
+    work("bare", 2);
+
+    assertThat(broker.read("bare-dead")).hasSize(2);
+  }
+
+  /** A mirror keeps each record's timestamp. */
+  private void writeStamped(String topic, int from, int until) throws Exception {
+    try (var producer = broker.producer()) {
+      for (int n = from; n < until; n++) {
+        producer.send(new ProducerRecord<>(topic, 0, minuteMs + n, null, event(n))).get();
+      }
+    }
   }
 
   @Test

@@ -89,15 +89,29 @@ public final class KafkaSource implements Connector {
     if (site.hindrance().isPresent()) {
       return;
     }
+    Set<TopicPartition> diverged = Set.of();
+    do {
+      diverged = read(assignment, diverged);
+    } while (!diverged.isEmpty());
+  }
+
+  /**
+   * Reads from the bookmarks on, until they must be looked up again. Returns the partitions in
+   * which Kafka has another record in place of the last that was read, for the next call to search.
+   */
+  private Set<TopicPartition> read(Assignment assignment, Set<TopicPartition> diverged)
+      throws IOException, ExecutionException, InterruptedException {
     try (KafkaClients clients = KafkaClients.open(kafka, CONSUMER)) {
       Set<String> answered = ConcurrentHashMap.newKeySet();
       TrimmedFetches.install(clients.consumer(), answered);
-      PartitionStarts starts = new PartitionStarts(clients, source.topic(), assignment);
+      PartitionStarts starts =
+          new PartitionStarts(
+              clients, source.topic(), assignment, site.clusterMs(site.monotonicMs()));
       Map<String, Long> saved = savedBookmarks.get().get();
       extraFields.load(saved);
-      boolean mayAddTopics = site.level().allows(FeatureLevel.V12);
+      boolean isLevel12 = site.level().allows(FeatureLevel.V12);
       Map<TopicPartition, PartitionBacklog> backlogs =
-          starts.seek(new TopicBookmarks(source.topic(), saved, mayAddTopics));
+          starts.seek(new TopicBookmarks(source.topic(), saved, isLevel12), diverged);
       int partitions = clients.partitionsOf(source.topic()).size();
       if (backlogs.size() < partitions) {
         LOG.warn("Of {}, only {} can be reached and are read", source.topic(), backlogs.keySet());
@@ -106,8 +120,12 @@ public final class KafkaSource implements Connector {
       Map<TopicPartition, PartitionLag> lags = new HashMap<>();
       while (assignment.lasts()) {
         fetch(clients, backlogs);
-        if (!starts.stillHold() || !save(clients, backlogs, assignment)) {
-          return;
+        if (!starts.stillHold()) {
+          return Set.of();
+        }
+        if (backlogs.values().stream().anyMatch(PartitionBacklog::hasDiverged)
+            || !save(clients, backlogs, assignment)) {
+          break;
         }
         if (backlogs.size() == partitions) {
           noteProgress(clients, answered, lags, assignment);
@@ -118,11 +136,13 @@ public final class KafkaSource implements Connector {
         if (site.monotonicMs() - countedMs > CHECKPOINT_MS) {
           countedMs = site.monotonicMs();
           if (clients.canReachMoreOf(source.topic())) {
-            return;
+            break;
           }
           partitions = clients.partitionsOf(source.topic()).size();
         }
       }
+      backlogs.values().removeIf(backlog -> !backlog.hasDiverged());
+      return backlogs.keySet();
     }
   }
 

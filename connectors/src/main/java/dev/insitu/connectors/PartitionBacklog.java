@@ -7,7 +7,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
@@ -45,6 +45,10 @@ final class PartitionBacklog {
 
   private PartitionHistory history;
   private ReadEnds read;
+  private ReadTrail trail;
+  private ReadTrail trailAfterNext = ReadTrail.NONE;
+  private boolean keepsTrail;
+  private boolean hasDiverged;
   private boolean lastMoveRefused;
   private int mostRecords = Integer.MAX_VALUE;
 
@@ -64,12 +68,13 @@ final class PartitionBacklog {
     isNew = !savedBookmarks.containsKey(name);
     history =
         awaited.headSet(0L).stream()
-            .filter(note -> !ReadEnds.isEnd(note))
+            .filter(note -> !ReadEnds.isEnd(note) && !ReadTrail.isPart(note))
             .findAny()
             .map(PartitionHistory::ofNote)
             .orElse(isNew ? new PartitionHistory(topic, -1) : PartitionHistory.UNKNOWN);
     boolean sameTopic = topic != 0 && topic == history.topic();
     read = ReadEnds.ofNotes(sameTopic ? awaited.headSet(0L) : List.of());
+    trail = ReadTrail.ofNotes(awaited.headSet(0L));
     awaited.headSet(0L).clear();
     lastMoveRefused = !awaited.isEmpty();
   }
@@ -82,8 +87,41 @@ final class PartitionBacklog {
     return history;
   }
 
+  ReadTrail trail() {
+    return trail;
+  }
+
+  /** Makes each move save the trail. Without this call, the next move drops it. */
+  void keepTrail() {
+    keepsTrail = true;
+  }
+
+  boolean keepsTrail() {
+    return keepsTrail;
+  }
+
+  /** Whether the record before the bookmark was added, and is not the one that was read there. */
+  boolean hasDiverged() {
+    return hasDiverged;
+  }
+
+  /**
+   * Goes to a place that was found by the records' content. Call it before any is added.
+   *
+   * @param firstNew no record from this offset on was read, whatever its epoch says
+   */
+  void goTo(long offset, ReadTrail trailThere, long firstNew) {
+    awaited.tailSet(offset).clear();
+    bookmark = offset;
+    trail = trailThere;
+    history = new PartitionHistory(topic, -1);
+    read.forgetFrom(0, firstNew);
+    isNew = true;
+  }
+
   /** The records from this offset on are not those that were read. Call it before any is added. */
   void goBackTo(long offset) {
+    trail = offset < bookmark ? trail.withoutMarks() : trail;
     bookmark = Math.min(bookmark, offset);
     awaited.tailSet(offset).clear();
     history = offset == 0 ? new PartitionHistory(topic, -1) : history;
@@ -99,15 +137,13 @@ final class PartitionBacklog {
    * Goes back to the first record of Kafka's present history that may not have been read. Call it
    * before any is added.
    *
-   * @return false if there is no telling where that is
+   * @return where that is, unless there is no telling. If it is not sure, a backlog that keeps a
+   *     trail stays where it is, as that can tell better.
    */
-  boolean goBackToFirstUnread(ReadEnds.Broker broker) {
-    OptionalLong first =
-        history.knownEpoch().isEmpty()
-            ? OptionalLong.empty()
-            : read.firstUnread(history.epoch(), broker);
-    first.ifPresent(this::goBackTo);
-    return first.isPresent();
+  Optional<ReadEnds.Parting> goBackToFirstUnread(ReadEnds.Broker broker) {
+    var parting = history.knownEpoch().flatMap(epoch -> read.firstUnread(epoch, broker));
+    parting.filter(it -> it.isSure() || !keepsTrail).ifPresent(it -> goBackTo(it.offset()));
+    return parting;
   }
 
   /**
@@ -124,6 +160,7 @@ final class PartitionBacklog {
   }
 
   void add(ConsumerRecord<byte[], byte[]> record) {
+    hasDiverged |= record.offset() == bookmark - 1 && keepsTrail && trail.endsOtherwiseThan(record);
     if (record.offset() >= bookmark) {
       if (!read.covers(record)) {
         records.add(record);
@@ -145,12 +182,21 @@ final class PartitionBacklog {
   }
 
   PartitionBatch next(Intake intake) {
+    PartitionBatch batch = decode(intake);
+    if (keepsTrail) {
+      trailAfterNext = trail.after(records.subList(0, batch.records()), intake.nowMs());
+    }
+    return batch;
+  }
+
+  private PartitionBatch decode(Intake intake) {
     if (records.isEmpty()) {
       return new PartitionBatch(0, bookmark, List.of(), List.of(), Set.of(), 0);
     }
     return refusal != null
         ? PartitionBatch.refusing(records.get(0), refusal)
-        : PartitionBatch.of(records.subList(0, Math.min(mostRecords, records.size())), intake);
+        : PartitionBatch.of(
+            records.subList(0, Math.min(mostRecords, records.size())), intake, trail);
   }
 
   /** The letters for what the site has refused. A reader that fails to write them must stop. */
@@ -169,6 +215,7 @@ final class PartitionBacklog {
 
   Batch.Bookmark move(PartitionBatch batch) {
     List<Long> refused = new ArrayList<>(readAfter(batch).toNotes());
+    refused.addAll(trailAfterNext.toNotes());
     if (!historyAfter(batch).equals(PartitionHistory.UNKNOWN)) {
       refused.add(historyAfter(batch).toNote());
     }
@@ -190,6 +237,7 @@ final class PartitionBacklog {
   void onSaved(PartitionBatch batch) {
     history = historyAfter(batch);
     read = readAfter(batch);
+    trail = trailAfterNext;
     records.subList(0, batch.records()).clear();
     bookmark = batch.nextOffset();
     savedBookmark = bookmark;

@@ -39,6 +39,9 @@ record PartitionBatch(
 
   static final int MAX_KEY_BYTES = 1024;
 
+  private static final String MAY_BE_SAVED =
+      "the site may have saved this record already, from another copy of the topic";
+
   record DeadLetter(ConsumerRecord<byte[], byte[]> record, String reason) {
     /** Cut to a size that a broker will take, or it would hold up its partition for ever. */
     ProducerRecord<byte[], byte[]> addressedTo(String topic) {
@@ -58,6 +61,12 @@ record PartitionBatch(
 
   /** As many of the records, from the first on, as make one batch. */
   static PartitionBatch of(List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake) {
+    return of(fetched, intake, ReadTrail.NONE);
+  }
+
+  /** The same, but what the trail doubts is refused. */
+  static PartitionBatch of(
+      List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake, ReadTrail trail) {
     List<Event> events = new ArrayList<>();
     List<DeadLetter> deadLetters = new ArrayList<>();
     Set<String> leftOut = new HashSet<>();
@@ -73,6 +82,8 @@ record PartitionBatch(
       try {
         if (value.length > MAX_BYTES) {
           deadLetters.add(new DeadLetter(record, "the record has over " + MAX_BYTES + " bytes"));
+        } else if (trail.doubts(record, intake.nowMs())) {
+          deadLetters.add(new DeadLetter(record, MAY_BE_SAVED));
         } else {
           events.addAll(
               BatchFormat.decodeRecord(

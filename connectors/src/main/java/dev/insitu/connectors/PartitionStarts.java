@@ -1,11 +1,13 @@
 package dev.insitu.connectors;
 
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.LogTruncationException;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -22,9 +24,14 @@ import org.slf4j.LoggerFactory;
 final class PartitionStarts {
   private static final Logger LOG = LoggerFactory.getLogger(PartitionStarts.class);
 
+  /** A partition, and the offsets that Kafka has of it. */
+  private record Extent(
+      TopicPartition partition, PartitionBacklog backlog, long oldest, long end) {}
+
   private final KafkaClients clients;
   private final Consumer<byte[], byte[]> consumer;
   private final String topic;
+  private final long nowMs;
   private final Connector.Assignment assignment;
   private final Map<TopicPartition, Integer> leaderEpochs = new HashMap<>();
   private int topicDigest;
@@ -32,7 +39,8 @@ final class PartitionStarts {
   /** Whether the site has seen this topic before. What Kafka deleted until then is no loss. */
   private boolean isKnown;
 
-  PartitionStarts(KafkaClients clients, String topic, Connector.Assignment assignment) {
+  PartitionStarts(KafkaClients clients, String topic, Connector.Assignment assignment, long nowMs) {
+    this.nowMs = nowMs;
     this.clients = clients;
     this.consumer = clients.consumer();
     this.topic = topic;
@@ -44,8 +52,11 @@ final class PartitionStarts {
    * leader that answers is left out, so that it holds up no other.
    *
    * @param saved the site's bookmarks, which must be older than anything that Kafka has said
+   * @param diverged the partitions in which another record was seen to have replaced the last one
+   *     read
    */
-  Map<TopicPartition, PartitionBacklog> seek(TopicBookmarks saved) throws IOException {
+  Map<TopicPartition, PartitionBacklog> seek(TopicBookmarks saved, Set<TopicPartition> diverged)
+      throws IOException {
     List<TopicPartition> partitions = clients.reachablePartitionsOf(topic);
     if (partitions.isEmpty()) {
       throw new IOException("there is no topic %s, or it has no leader".formatted(topic));
@@ -60,18 +71,41 @@ final class PartitionStarts {
     isKnown = saved.knows(topicDigest);
     if (!isKnown && saved.knowsOtherThan(topicDigest)) {
       assignment.warn(
-          "found that %s was created anew, and reads it from its start".formatted(topic));
+          "found that %s is another topic than before, and reads all of it that is new"
+              .formatted(topic));
     }
     Map<TopicPartition, PartitionBacklog> backlogs = new HashMap<>();
-    for (TopicPartition partition : partitions) {
-      PartitionBacklog backlog = saved.backlogOf(partition, topicDigest);
-      backlogs.put(partition, backlog);
-      seek(
-          partition,
-          backlog,
-          Objects.requireNonNull(oldest.get(partition)),
-          Objects.requireNonNull(ends.get(partition)));
+    partitions.forEach(it -> backlogs.put(it, saved.backlogOf(it, topicDigest)));
+    if (saved.hasRoomForTrails(partitions.size())) {
+      backlogs.values().forEach(PartitionBacklog::keepTrail);
     }
+    List<Extent> extents = new ArrayList<>();
+    backlogs.forEach(
+        (partition, backlog) ->
+            extents.add(
+                new Extent(
+                    partition,
+                    backlog,
+                    Objects.requireNonNull(oldest.get(partition)),
+                    Objects.requireNonNull(ends.get(partition)))));
+    // A deposed leader has an earlier epoch too, but no record that is newer than all that was
+    // read.
+    boolean isRestored =
+        extents.stream()
+            .anyMatch(it -> hasEarlierEpoch(it) && it.backlog().keepsTrail() && hasNewerRecord(it));
+    for (Extent extent : extents) {
+      boolean wentBack =
+          diverged.contains(extent.partition())
+              || hasShrunkWithoutElection(extent)
+              || (isRestored && hasEarlierEpoch(extent));
+      if (wentBack && extent.backlog().keepsTrail()) {
+        followOwnTrail(extent);
+      } else {
+        checkHistory(extent);
+      }
+      followMirroredTrail(extent, saved.trailElsewhere(extent.partition(), topicDigest));
+    }
+    extents.forEach(it -> seek(it.partition(), it.backlog(), it.oldest()));
     return backlogs;
   }
 
@@ -88,13 +122,87 @@ final class PartitionStarts {
                         || TrimmedFetches.leaderEpoch(consumer, led.getKey()) == led.getValue());
   }
 
-  private void seek(TopicPartition partition, PartitionBacklog backlog, long oldestKept, long end)
-      throws IOException {
-    if (backlog.history().isOfOtherTopicThan(topicDigest)) {
-      backlog.goBackTo(0);
-    } else if (backlog.bookmark() > oldestKept) {
-      goBackToFirstUnread(partition, backlog, end);
+  private boolean hasEarlierEpoch(Extent extent) {
+    int leaderEpoch = Objects.requireNonNull(leaderEpochs.get(extent.partition()));
+    return leaderEpoch >= 0 && leaderEpoch < extent.backlog().history().epoch();
+  }
+
+  private boolean hasShrunkWithoutElection(Extent extent) {
+    return extent.end() < extent.backlog().bookmark()
+        && Objects.equals(leaderEpochs.get(extent.partition()), extent.backlog().history().epoch());
+  }
+
+  private boolean hasNewerRecord(Extent extent) {
+    long newestMs = extent.backlog().trail().newestMs();
+    return newestMs > 0 && offsetAt(extent, newestMs + 1) < extent.end();
+  }
+
+  private void checkHistory(Extent extent) throws IOException {
+    if (extent.backlog().history().isOfOtherTopicThan(topicDigest)) {
+      extent.backlog().goBackTo(0);
+    } else if (extent.backlog().bookmark() > extent.oldest()) {
+      goBackToFirstUnread(extent);
     }
+  }
+
+  /** For a partition whose epochs don't tell where its history parts from the one that was read. */
+  private void followOwnTrail(Extent extent) throws IOException {
+    ReadTrail own = extent.backlog().trail();
+    ReadTrail trail = own.newestMs() > 0 ? own : new ReadTrail(List.of(), nowMs, 0);
+    TrailSearch search = search(extent, trail);
+    long firstNew =
+        search.isExact() ? search.offset(extent.end()) : offsetAt(extent, trail.newestMs() + 1);
+    extent
+        .backlog()
+        .goTo(search.offset(extent.end()), search.trailThere(), own.newestMs() > 0 ? firstNew : 0);
+    tell(extent, search, "has gone back in time");
+  }
+
+  /** Never goes back, since all before the partition's own bookmark has been dealt with. */
+  private void followMirroredTrail(Extent extent, ReadTrail elsewhere) throws IOException {
+    PartitionBacklog backlog = extent.backlog();
+    if (!backlog.keepsTrail()
+        || elsewhere.marks().isEmpty()
+        || elsewhere.newestMs() < backlog.trail().newestMs()) {
+      return;
+    }
+    TrailSearch search = search(extent, elsewhere);
+    long offset = search.offset(extent.end());
+    boolean isAhead = offset > backlog.bookmark();
+    if (search.hasFoundAny() && (isAhead || elsewhere.newestMs() > backlog.trail().newestMs())) {
+      ReadTrail there = isAhead ? search.trailThere() : search.trailThere().withoutMarks();
+      backlog.goTo(Math.max(offset, backlog.bookmark()), there, Long.MAX_VALUE);
+      tell(extent, search, "mirrors a topic that it has read");
+    }
+  }
+
+  private void tell(Extent extent, TrailSearch search, String finding) {
+    assignment.warn(
+        "found that %s %s, and reads it from offset %d%s"
+            .formatted(
+                extent.partition(),
+                finding,
+                extent.backlog().bookmark(),
+                search.isExact()
+                    ? ""
+                    : "; records that it may have saved before become dead letters"));
+  }
+
+  private TrailSearch search(Extent extent, ReadTrail trail) throws IOException {
+    TrailSearch search = new TrailSearch(trail);
+    long from = offsetAt(extent, search.fromMs());
+    PartitionScan.read(consumer, extent.partition(), from, extent.end(), search::visit);
+    return search;
+  }
+
+  /** The offset of the first record with this timestamp or a later one, or else the end. */
+  private long offsetAt(Extent extent, long timeMs) {
+    var found =
+        consumer.offsetsForTimes(Map.of(extent.partition(), timeMs)).get(extent.partition());
+    return found == null ? extent.end() : Math.min(extent.end(), found.offset());
+  }
+
+  private void seek(TopicPartition partition, PartitionBacklog backlog, long oldestKept) {
     backlog.onLedIn(Objects.requireNonNull(leaderEpochs.get(partition)));
     long lost = oldestKept - backlog.bookmark();
     if (isKnown && lost == 1 && backlog.bookmark() > 0) {
@@ -105,26 +213,33 @@ final class PartitionStarts {
               .formatted(lost, partition));
     }
     backlog.skipTo(oldestKept);
-    consumer.seek(partition, backlog.firstOffset());
+    // The last record is read again, to see that it is still the same.
+    long lastRead = Math.max(oldestKept, backlog.bookmark() - 1);
+    consumer.seek(partition, Math.min(lastRead, backlog.firstOffset()));
   }
 
-  private void goBackToFirstUnread(TopicPartition partition, PartitionBacklog backlog, long end)
-      throws IOException {
+  private void goBackToFirstUnread(Extent extent) throws IOException {
+    TopicPartition partition = extent.partition();
+    PartitionBacklog backlog = extent.backlog();
+    long end = extent.end();
     long bookmark = backlog.bookmark();
-    boolean exact;
+    Optional<ReadEnds.Parting> parting;
     try {
-      exact = backlog.goBackToFirstUnread(epoch -> endOf(partition, epoch));
+      parting = backlog.goBackToFirstUnread(epoch -> endOf(partition, epoch));
     } catch (TimeoutException silence) {
       throw new IOException(
           ("no broker that leads %s knows the leader epoch %d, in which it was last read."
-                  + " If Kafka was restored from a backup, create the topic anew")
+                  + " If Kafka was restored from a backup and has new records, create the topic anew")
               .formatted(partition, backlog.history().epoch()));
     }
-    if (exact && backlog.bookmark() < bookmark) {
+    boolean isLost = parting.map(it -> !it.isSure()).orElse(end < bookmark);
+    if (isLost && backlog.keepsTrail()) {
+      followOwnTrail(extent);
+    } else if (backlog.bookmark() < bookmark) {
       assignment.warn(
           "found that Kafka has lost records of %s, and reads it again from offset %d"
               .formatted(partition, backlog.bookmark()));
-    } else if (!exact && end < bookmark) {
+    } else if (parting.isEmpty() && isLost) {
       assignment.warn(
           ("found that %s ends at offset %d, but was read up to %d. It reads on from the end,"
                   + " and records that were written between the loss and now are not saved")

@@ -4,7 +4,6 @@ import java.util.Collection;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -28,6 +27,13 @@ final class ReadEnds {
   /** An epoch of a partition's present history, and the offset after its last record. */
   record EpochEnd(int epoch, long offset) {}
 
+  /**
+   * Where a history parts from all that was read.
+   *
+   * @param isSure false if that may be in an epoch that was forgotten
+   */
+  record Parting(long offset, boolean isSure) {}
+
   interface Broker {
     /** The history's latest epoch that is no later than this one, if the broker can tell. */
     Optional<EpochEnd> endOf(int epoch);
@@ -38,26 +44,27 @@ final class ReadEnds {
    * of this epoch. Whoever has read a record has read all before it in that record's history. So
    * this looks for the history's latest epoch in which anything was read.
    */
-  OptionalLong firstUnread(int lastEpoch, Broker broker) {
+  Optional<Parting> firstUnread(int lastEpoch, Broker broker) {
     long first = Long.MAX_VALUE;
     for (Integer epoch = lastEpoch; epoch != null; ) {
       EpochEnd found = broker.endOf(epoch).orElse(null);
       if (found == null) {
-        return OptionalLong.empty();
+        return Optional.empty();
       }
       first = Math.min(first, found.offset());
       if (found.epoch() == lastEpoch || ends.containsKey(found.epoch())) {
-        return OptionalLong.of(Math.min(first, ends.getOrDefault(found.epoch(), first)));
+        return Optional.of(
+            new Parting(Math.min(first, ends.getOrDefault(found.epoch(), first)), true));
       }
       epoch = ends.lowerKey(found.epoch());
     }
     // The records of epochs that it has forgotten would be saved again.
     boolean knowsAllEpochs = ends.containsKey(lastEpoch) && ends.size() < MOST_EPOCHS;
-    return OptionalLong.of(knowsAllEpochs ? 0 : first);
+    return Optional.of(new Parting(knowsAllEpochs ? 0 : first, knowsAllEpochs));
   }
 
   static boolean isEnd(long note) {
-    return PartitionHistory.ofNote(note).epoch() < -1;
+    return PartitionHistory.ofNote(note).epoch() < -1 && !ReadTrail.isPart(note);
   }
 
   static ReadEnds ofNotes(Collection<Long> notes) {

@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import java.util.Comparator;
 import java.util.Map;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -11,18 +12,26 @@ import org.apache.kafka.common.TopicPartition;
  * first topic's are named "TOPIC-PARTITION", and a later one's "TOPIC-PARTITION@DIGEST".
  */
 final class TopicBookmarks {
+  /** All bookmarks must fit into one entry of the site's log, with room to spare. */
+  private static final int MOST_BYTES_WITH_TRAILS = 1 << 20;
+
+  /** What a bookmark or a note takes besides the name of its topic, at most. */
+  private static final int ENTRY_BYTES = 50;
+
+  private final String topic;
   private final Map<String, Long> saved;
   private final Pattern names;
-  private final boolean mayAddTopics;
+  private final boolean isLevel12;
 
   /**
-   * @param mayAddTopics false while a member may run a build that knows only the first topic's
-   *     bookmarks. A later topic then takes those over.
+   * @param isLevel12 false while a member may run a build that knows only the first topic's
+   *     bookmarks. A later topic then takes those over, and none keeps a {@link ReadTrail}.
    */
-  TopicBookmarks(String topic, Map<String, Long> saved, boolean mayAddTopics) {
+  TopicBookmarks(String topic, Map<String, Long> saved, boolean isLevel12) {
+    this.topic = topic;
     this.saved = saved;
     this.names = Pattern.compile(Pattern.quote(topic) + "-\\d+(@\\d+)?");
-    this.mayAddTopics = mayAddTopics;
+    this.isLevel12 = isLevel12;
   }
 
   /** An empty backlog at the partition's bookmark, in the topic with this digest of its id. */
@@ -30,8 +39,28 @@ final class TopicBookmarks {
     String name = partition.toString();
     String later = name + "@" + digest;
     boolean isLater =
-        saved.containsKey(later) || (mayAddTopics && historyOf(name).isOfOtherTopicThan(digest));
+        saved.containsKey(later) || (isLevel12 && historyOf(name).isOfOtherTopicThan(digest));
     return new PartitionBacklog(isLater ? later : name, digest, saved);
+  }
+
+  boolean hasRoomForTrails(int partitions) {
+    long usedBytes = saved.keySet().stream().mapToLong(name -> name.length() + 12L).sum();
+    long moreBytes = (long) partitions * ReadTrail.MOST_NOTES * (topic.length() + ENTRY_BYTES);
+    return isLevel12 && usedBytes + moreBytes <= MOST_BYTES_WITH_TRAILS;
+  }
+
+  /** This partition's trail in whichever other topic of the name has given the newest record. */
+  ReadTrail trailElsewhere(TopicPartition partition, int digest) {
+    String first = partition.toString();
+    String later = first + "@";
+    return saved.keySet().stream()
+        .filter(name -> name.equals(first) || name.startsWith(later))
+        .filter(names.asMatchPredicate())
+        .map(name -> new PartitionBacklog(name, saved))
+        .filter(other -> other.history().isOfOtherTopicThan(digest))
+        .map(PartitionBacklog::trail)
+        .max(Comparator.comparingLong(ReadTrail::newestMs))
+        .orElse(ReadTrail.NONE);
   }
 
   /** Whether the site has a bookmark in any partition of the topic with this digest. */

@@ -93,6 +93,19 @@ class PartitionBacklogTest {
     }
   }
 
+  @Test
+  void aHistoryThatPartsInAForgottenEpochIsLeftToTheTrail() {
+    for (int epoch = 1; epoch <= 9; epoch++) {
+      read(start(TOPIC, epoch), epoch, epoch, epoch);
+    }
+    PartitionBacklog backlog = new PartitionBacklog("in-0", TOPIC, bookmarks);
+    backlog.keepTrail();
+
+    assertThat(backlog.goBackToFirstUnread(asked -> Optional.of(new ReadEnds.EpochEnd(1, 5))))
+        .contains(new ReadEnds.Parting(5, false));
+    assertThat(backlog.bookmark()).isEqualTo(10);
+  }
+
   /** Starts at a broker whose history has epochs with these ends. */
   private PartitionBacklog startIn(Map<Integer, Long> ends, int leaderEpoch) {
     PartitionBacklog backlog = new PartitionBacklog("in-0", TOPIC, bookmarks);

@@ -1,0 +1,96 @@
+package dev.insitu.connectors;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.common.header.internals.RecordHeaders;
+import org.apache.kafka.common.record.TimestampType;
+import org.junit.jupiter.api.Test;
+
+class TrailSearchTest {
+  private static final long NOW_MS = 1_800_000_100_000L;
+
+  private record Written(int id, long timeMs) {}
+
+  /**
+   * The mirror may begin late, lag behind what was read, and have records of its own among them.
+   */
+  @Test
+  void inAMirrorNoRecordIsSavedTwiceAndNoUnreadOneIsPassedOver() {
+    for (int seed = 0; seed < 3_000; seed++) {
+      Random random = new Random(seed);
+      List<Written> first = new ArrayList<>();
+      for (int id = 0; id < 60; id++) {
+        first.add(new Written(id, NOW_MS - 900_000 + id * 10_000L + random.nextInt(30_000)));
+      }
+      List<Written> read = first.subList(0, 1 + random.nextInt(60));
+      boolean isWhole = random.nextBoolean();
+      int from = isWhole || random.nextBoolean() ? 0 : random.nextInt(20);
+      List<Written> mirror =
+          new ArrayList<>(first.subList(from, isWhole ? 60 : 20 + random.nextInt(40)));
+      for (int own = isWhole ? 0 : random.nextInt(3); own > 0; own--) {
+        mirror.add(
+            random.nextInt(mirror.size()),
+            new Written(100 + own, NOW_MS - random.nextInt(900_000)));
+      }
+
+      TrailSearch search = new TrailSearch(trailOf(read, random));
+      for (var record : recordsOf(mirror)) {
+        if (!search.visit(record)) {
+          break;
+        }
+      }
+
+      assertThat(search.hasFoundAny() || from > 0).as("seed %d", seed).isTrue();
+      assertThat(search.isExact() || !isWhole).as("seed %d", seed).isTrue();
+      ReadTrail there = ReadTrail.ofNotes(search.trailThere().toNotes());
+      for (var record : recordsOf(mirror)) {
+        boolean wasRead = read.contains(mirror.get((int) record.offset()));
+        boolean isPassedOver = record.offset() < search.offset(mirror.size());
+        if (isPassedOver || !there.doubts(record, NOW_MS)) {
+          assertThat(wasRead).as("seed %d", seed).isEqualTo(isPassedOver);
+        } else {
+          assertThat(search.isExact()).as("seed %d", seed).isFalse();
+        }
+      }
+    }
+  }
+
+  private static ReadTrail trailOf(List<Written> read, Random random) {
+    ReadTrail trail = ReadTrail.NONE;
+    for (var left = recordsOf(read); !left.isEmpty(); ) {
+      var batch = left.subList(0, 1 + random.nextInt(left.size()));
+      List<Long> notes = trail.after(batch, NOW_MS).toNotes();
+      assertThat(notes)
+          .hasSizeLessThan(ReadTrail.MOST_NOTES)
+          .allMatch(note -> note < 0 && !ReadEnds.isEnd(note));
+      trail = ReadTrail.ofNotes(notes);
+      batch.clear();
+    }
+    return trail;
+  }
+
+  private static List<ConsumerRecord<byte[], byte[]>> recordsOf(List<Written> written) {
+    List<ConsumerRecord<byte[], byte[]>> records = new ArrayList<>();
+    for (Written it : written) {
+      records.add(
+          new ConsumerRecord<>(
+              "in",
+              0,
+              records.size(),
+              it.timeMs(),
+              TimestampType.CREATE_TIME,
+              0,
+              1,
+              new byte[0],
+              new byte[] {(byte) it.id()},
+              new RecordHeaders(),
+              Optional.empty()));
+    }
+    return records;
+  }
+}
