@@ -18,10 +18,12 @@ import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -93,6 +95,23 @@ class ConfirmedChangesTest {
     assertThat(call("PUT", "/v1/lists/slow", "stale", alsoEarly)).isEqualTo(409);
     assertThat(call("PUT", "/v1/lists/slow", "removed\nuploaded", early)).isEqualTo(200);
     assertThat(entries("slow")).isEqualTo("last");
+  }
+
+  @Test
+  void twoTriesOfOneUploadAtOnceMakeOneVersion() throws Exception {
+    String file =
+        IntStream.range(0, 300_000)
+            .mapToObj(i -> "+" + i * 7919L)
+            .collect(Collectors.joining("\n"));
+    String[] headers = coordinators().headersOfNewChange();
+    FutureTask<Integer> other =
+        new FutureTask<>(() -> call("PUT", "/v1/lists/twice", file, headers));
+    new Thread(other).start();
+
+    assertThat(List.of(call("PUT", "/v1/lists/twice", file, headers), other.get()))
+        .containsOnly(200);
+    assertThat(read("lists", "show", "twice", "--json"))
+        .contains("\"name\":\"twice\",\"version\":1,", "\"size\":300000");
   }
 
   /** One user, who alone changes one thing, and so knows what it must be at any time. */

@@ -10,6 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -51,6 +52,33 @@ class GoldenFoldersTest {
         assertThat(readAlertsAs("kept", cluster).exitCode()).isZero();
         assertThat(readAlertsAs("revoked", cluster).err()).contains("token");
       }
+    }
+  }
+
+  @Test
+  void listsTokensAndCasesCanBeChangedBeforeTheLogDecidesChanges() throws Exception {
+    try (GoldenCluster cluster = new GoldenCluster(FeatureLevel.V11, folder)) {
+      cluster.startAll();
+      cluster.heal();
+      Caller.await(() -> cluster.run("upgrade", "--dry-run").exitCode() == 0);
+      JsonNode id = cluster.run("cases", "open", "+k", "--json").json().get("id");
+      Path entries = Files.writeString(folder.resolve("entries.txt"), "+1\n+2\n");
+
+      assertThat(
+              List.of(
+                  cluster.run("lists", "put", "further", entries),
+                  cluster.run("lists", "remove", "further", "+1"),
+                  cluster.run("cases", "add-to-list", id, "further"),
+                  cluster.run("cases", "close", id, "fraud"),
+                  cluster.run("token", "add", "ana", "--role", "read")))
+          .allMatch(run -> run.exitCode() == 0);
+
+      assertThat(cluster.run("lists", "show", "further", "--entries").out().lines())
+          .containsExactly("+2", "+k");
+      assertThat(cluster.run("lists", "remove", "further", "+1").err()).contains("no such entry");
+      assertThat(cluster.run("cases", "close", id, "false_alarm").err()).contains("overrule");
+      assertThat(cluster.run("token", "revoke", "ana", "--json").out()).contains("revoked_at");
+      assertThat(cluster.formats()).containsExactly(11);
     }
   }
 
