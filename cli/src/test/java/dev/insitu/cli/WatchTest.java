@@ -70,6 +70,17 @@ class WatchTest extends SendFixture {
   }
 
   @Test
+  void anExportWithItsRowsInAnotherFormIsRefused() throws Exception {
+    watch(NEVER_SECONDS);
+    export(HEADER + rows(0, 5));
+    assertSaved(5);
+    export((HEADER + rows(0, 5)).replace("\n", ",cell\n").replace(',', ';'));
+
+    assertSaved(5);
+    assertThat(rejects.resolve("a.csv.refused.txt")).content().contains("has changed");
+  }
+
+  @Test
   void anExportIsReadOnUnderAnyTitle() throws Exception {
     watch(NEVER_SECONDS);
     export("As of nine\n" + HEADER + rows(0, 5));

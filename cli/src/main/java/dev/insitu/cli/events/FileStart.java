@@ -3,6 +3,10 @@ package dev.insitu.cli.events;
 import dev.insitu.reference.trace.EventFile;
 import dev.insitu.reference.trace.Lines;
 import dev.insitu.reference.trace.TraceException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * The first good row of a followed file. A bad one, such as a row of units, may be the same in
@@ -15,6 +19,7 @@ import dev.insitu.reference.trace.TraceException;
  */
 record FileStart(
     long fingerprint, long line, Lines.Place end, boolean timed, String text, boolean unended) {
+  private static final Pattern PUNCTUATION = Pattern.compile("[,;|\t{}]");
   private static final int KEPT_CHARACTERS = 1_000;
 
   static FileStart of(EventFile rows) {
@@ -39,6 +44,25 @@ record FileStart(
         && other.start() != 0
         && other.startText().length() > text.length()
         && other.startText().startsWith(text);
+  }
+
+  /**
+   * Whether it is the other's first row with other separators or quotes, or more or fewer cells.
+   */
+  boolean isRewriteOf(Bookmark other) {
+    List<String> mine = valuesIn(text);
+    List<String> theirs = valuesIn(other.startText());
+    boolean telling = timed && Math.min(mine.size(), theirs.size()) > 1;
+    mine.removeIf(theirs::remove);
+    return telling && (mine.isEmpty() || theirs.isEmpty());
+  }
+
+  private static List<String> valuesIn(String row) {
+    return PUNCTUATION
+        .splitAsStream(row.replace("\"", ""))
+        .map(String::strip)
+        .filter(value -> !value.isEmpty())
+        .collect(Collectors.toCollection(ArrayList::new));
   }
 
   static boolean advanceToGoodRow(EventFile rows) {

@@ -217,6 +217,7 @@ final class Recognition {
         // The file that was read further differed from it in the same place, and passed.
         continue;
       } else if ((start.timed() && other.sharesLaterRows(top.open(), related))
+          || (!related && other.lines == 0 && start.isRewriteOf(other.bookmark))
           || (related && isNoChance(other) && isInDoubt(other))) {
         ledger.onChangedVersion(start.fingerprint(), other.bookmark);
         throw changed(other);
