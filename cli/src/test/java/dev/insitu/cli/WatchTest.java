@@ -112,6 +112,13 @@ class WatchTest extends SendFixture {
     Files.move(in.resolve("a.csv"), in.resolve("a.csv.1"));
     append("a.csv.1", rows(8, 9));
     assertSaved(9);
+
+    watch(1);
+    append("copy", title + HEADER + rows(0, 2) + site.nowMs);
+    awaitRound();
+    append("settles-later.csv", HEADER + rows(9, 10).strip());
+    assertSaved(10);
+    assertThat(rejects.toFile().list()).containsExactly(".insitu-watch");
   }
 
   @Test

@@ -42,20 +42,23 @@ final class Overlap {
     long titleLines = top.titleLines();
     Lines text = top.linesFromHeader();
     List<Overlap> open = new ArrayList<>(overlaps);
+    String unended = "";
     while (true) {
       open.removeIf(it -> it.endsAt(text.place(), titleLines, start));
       String line = open.isEmpty() ? text.nextSoundText() : text.nextText();
       if (line == null) {
-        return "";
+        return unended;
       }
       long fingerprint = Fingerprints.of(line);
-      boolean unended = text.isInLastLine();
       for (Overlap overlap : open) {
         overlap.compare(fingerprint);
       }
       open.removeIf(it -> it.kind == Kind.DIFFERENT);
+      if (text.isInLastLine() && open.stream().allMatch(it -> it.bookmark.body() == null)) {
+        unended = line;
+      }
       if (open.isEmpty()) {
-        return unended ? line : "";
+        return unended;
       }
     }
   }
