@@ -361,6 +361,9 @@ public final class ListHandler implements StateHandler {
 
   private void publish(Batch batch, ListHead.Builder head, ListVersion version) {
     String list = head.getName();
+    if (head.getExpiriesSentFrom() == 0 && level().allows(FeatureLevel.V12)) {
+      head.setExpiriesSentFrom(version.getNumber());
+    }
     heads.put(batch, list, head.setVersion(version).build());
     batch.put(STATE, rows(list).versionKey(version.getNumber()), version.toByteArray());
     if (!isFilled(list)) {

@@ -70,6 +70,13 @@ public record LostList(
         return Optional.empty();
       }
       edit.setReason(own.getReason());
+      boolean sitesWereTold =
+          head.getExpiriesSentFrom() > 0 && editedIn >= head.getExpiriesSentFrom();
+      if (!sitesWereTold && (own.hasExpiresMs() || own.getExpiryOf() > 0)) {
+        // Only the log knows of this expiry, and may have carried it out already.
+        edit.setExpiresMs(
+            own.hasExpiresMs() ? own.getExpiresMs() : own.getVersion().getChangedMs());
+      }
     }
     if (expiresMs != null) {
       edit.setExpiresMs(expiresMs);

@@ -7,6 +7,7 @@ import dev.insitu.coordinator.change.RecoveryGate;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.Change;
@@ -22,6 +23,7 @@ import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHeld;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.NoteListsHeld;
+import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Script;
 import java.util.List;
@@ -92,6 +94,29 @@ class LostListTest {
   }
 
   @Test
+  void theLogKeepsTheExpiriesThatWereSetBeforeSitesGotAny() {
+    log = foundedAt(1_000, FeatureLevel.V11);
+    edit(entry("brief").setExpiresMs(5_500), 2_000);
+    edit(entry("guest").setExpiresMs(9_000), 2_000);
+    apply(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(12)));
+    apply(
+        CommandBody.newBuilder()
+            .setExpireListEntries(ExpireListEntries.newBuilder().setList("hot").setAtMs(6_000)));
+    hold("s0", LOST);
+    hold("s1", LOST);
+
+    assertThat(
+            Stream.of("brief", "guest")
+                .flatMap(
+                    text ->
+                        lost()
+                            .annotated(log.lists().rows("hot"), Change.of(text, true), null)
+                            .stream()))
+        .extracting(ListEntry::getExpiresMs)
+        .containsExactly(6_000L, 9_000L);
+  }
+
+  @Test
   void aRecoveryNeverTakesThePlaceOfAClientsUpload() {
     BeginListUpload.Builder recovery = BeginListUpload.newBuilder().setList("hot").setUpload(4);
     apply(ListCommands.begin(recovery.setRecoversInPlaceOf(0)));
@@ -121,11 +146,15 @@ class LostListTest {
   }
 
   private static AlertLogStateMachine foundedAt(long atMs) {
+    return foundedAt(atMs, FeatureLevel.NEWEST);
+  }
+
+  private static AlertLogStateMachine foundedAt(long atMs, FeatureLevel level) {
     AlertLogStateMachine fresh = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
     Script script = Script.parse("CREATE STREAM calls (caller TEXT);");
     List<Command> founding =
         List.of(
-            new Command.Found("c0", 1, Plan.ADAPTIVE, script.streams(), List.of(), atMs),
+            new Command.Found("c0", 1, Plan.ADAPTIVE, script.streams(), List.of(), atMs, level),
             new Command.ListSites(TOPOLOGY.siteList(), atMs));
     assertThat(fresh.apply(0, CommandCodec.encode(founding))).isEmpty();
     return fresh;
