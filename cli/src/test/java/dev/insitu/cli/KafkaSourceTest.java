@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Script;
+import dev.insitu.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -15,6 +16,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a source saves and reports when its topic, its Kafka or its stream changes. */
 class KafkaSourceTest extends KafkaFixture {
@@ -123,6 +125,25 @@ class KafkaSourceTest extends KafkaFixture {
     work("bare", 2);
 
     assertThat(broker.read("bare-dead")).hasSize(2);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "a source looks for a mirror only when it starts",
+      withExceptions = KnownBug.class)
+  void aMirrorThatIsFilledOnlyAfterTheSwitchIsNotSavedAgain() throws Exception {
+    broker.create("filled");
+    writeStamped("filled", 0, 1);
+    work("filled", 1);
+    switchCluster();
+    broker.create("filled", "filled-dead");
+    reachedMs = 0;
+    FutureTask<Void> turn = inBackground("filled", 1);
+    TestCluster.await(() -> reachedMs > 0);
+    writeStamped("filled", 0, 2);
+    turn.get();
+
+    KnownBug.breaks(() -> assertThat(saved).doesNotHaveDuplicates());
   }
 
   /** A mirror keeps each record's timestamp. */

@@ -38,6 +38,8 @@ class ProtocolGuardTest {
               "127.0.0.1:" + server.getLocalPort(),
               "security.protocol",
               protocol,
+              "socket.connection.setup.timeout.ms",
+              "30000",
               "sasl.mechanism",
               "PLAIN",
               "sasl.jaas.config",
