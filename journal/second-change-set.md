@@ -10,7 +10,7 @@ A rule remembered only its last set, even if that put changed nothing.
 
 ## Fix
 
-A version stays in all its sets. Sets that share a version which is still preparing become live together, and a rule that is in force ties none to another.
+A version stays in all its sets. Whole sets that share a version which is still preparing become live together. One that lacks a member holds back no other, or a file could not be put again after a failure, and a rule that is in force ties none to another.
 
 ## Cost
 
@@ -18,4 +18,4 @@ Feature level 12. If one of two such sets is refused, so is the other.
 
 ## Test
 
-`RulebookTest.setsThatShare…`.
+`RulebookTest.setsThatShare…` and `aSetThatWasGivenUp…`.

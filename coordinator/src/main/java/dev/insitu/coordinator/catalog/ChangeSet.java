@@ -2,19 +2,19 @@ package dev.insitu.coordinator.catalog;
 
 import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.protocol.proto.ChangeSetMember;
-import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Versions of several rules that become live together or not at all. Each is put and prepared by
- * itself, under the usual limits, and then waits until all are ready. Sets that share a version
- * which is not yet live count as one.
+ * itself, under the usual limits, and then waits until all are ready. Whole sets that share a
+ * version which is not yet live count as one. A set that lacks a member holds back no other, since
+ * it may have been given up or overtaken.
  *
  * @param members the rules that have been put so far, and not changed again since
  */
@@ -28,24 +28,52 @@ record ChangeSet(Set<ChangeSetId> ids, List<Member> members) {
 
   /** The set that the rule's newest version was put in, if any. */
   static Optional<ChangeSet> of(NamedRule rule, Collection<NamedRule> all, RuleHistory history) {
-    return history.setMemberOf(rule).map(own -> of(Set.of(own.getSet()), all, history));
+    return history
+        .setMemberOf(rule)
+        .map(
+            own ->
+                of(
+                    new Member(rule, own),
+                    all.stream()
+                        .flatMap(
+                            other ->
+                                history
+                                    .setMemberOf(other)
+                                    .map(row -> new Member(other, row))
+                                    .stream())
+                        .toList()));
   }
 
-  private static ChangeSet of(
-      Set<ChangeSetId> ids, Collection<NamedRule> all, RuleHistory history) {
-    List<Member> members = new ArrayList<>();
-    for (NamedRule rule : all) {
-      history
-          .setMemberOf(rule)
-          .filter(row -> idsIn(row).anyMatch(ids::contains))
-          .ifPresent(row -> members.add(new Member(rule, row)));
+  private static ChangeSet of(Member own, List<Member> all) {
+    Set<ChangeSetId> ids = wholeSetsAwaitedBy(List.of(own), all);
+    if (ids.isEmpty()) {
+      return withIds(Set.of(own.row().getSet()), all);
     }
-    Set<ChangeSetId> linked = new HashSet<>(ids);
-    members.stream()
+    ChangeSet set = withIds(ids, all);
+    while (ids.addAll(wholeSetsAwaitedBy(set.members(), all))) {
+      set = withIds(ids, all);
+    }
+    return set;
+  }
+
+  private static Set<ChangeSetId> wholeSetsAwaitedBy(List<Member> members, List<Member> all) {
+    return members.stream()
         .filter(it -> it.rule().candidate() != null)
         .flatMap(it -> idsIn(it.row()))
-        .forEach(linked::add);
-    return linked.equals(ids) ? new ChangeSet(ids, members) : of(linked, all, history);
+        .distinct()
+        .filter(id -> isWhole(id, all))
+        .collect(Collectors.toCollection(HashSet::new));
+  }
+
+  private static ChangeSet withIds(Set<ChangeSetId> ids, List<Member> all) {
+    return new ChangeSet(
+        Set.copyOf(ids),
+        all.stream().filter(it -> idsIn(it.row()).anyMatch(ids::contains)).toList());
+  }
+
+  private static boolean isWhole(ChangeSetId id, List<Member> members) {
+    return members.stream().filter(it -> idsIn(it.row()).anyMatch(id::equals)).count()
+        >= id.getSize();
   }
 
   static Stream<ChangeSetId> idsIn(ChangeSetMember row) {
@@ -57,12 +85,7 @@ record ChangeSet(Set<ChangeSetId> ids, List<Member> members) {
   }
 
   private Optional<ChangeSetId> incomplete() {
-    return ids.stream()
-        .filter(
-            id ->
-                members.stream().filter(it -> idsIn(it.row()).anyMatch(id::equals)).count()
-                    < id.getSize())
-        .min(Comparator.comparing(ChangeSetId::getId));
+    return ids.stream().filter(id -> !isWhole(id, members)).findAny();
   }
 
   /** Why the set can't become live, given that puts before this instant have waited long enough. */

@@ -501,6 +501,16 @@ class RulebookTest {
     assertThat(log.activate("d", 30).rules()).containsExactlyInAnyOrder("first/1", "d/1");
   }
 
+  @Test
+  void aSetThatWasGivenUpOrOvertakenHoldsBackNoWholeOne() {
+    Log log = founded().then(inPair("given up", "a")).then(inPair("overtaken", "a"));
+    log.then(change("b", "b = 'old'", it -> it.setSet(set(2).toBuilder().setId("overtaken"))));
+    log.then(inPair("whole", "a")).then(inPair("whole", "b")).then(inPair("given up later", "a"));
+
+    assertThat(log.activate("b", 30).activate("a", 30).rules())
+        .containsExactlyInAnyOrder("first/1", "a/1", "b/2");
+  }
+
   private static Command inPair(String id, String name) {
     return change(
         name, "b = 'x'", it -> it.setSet(set(2).toBuilder().setId(id)).setKeepsSets(true));
