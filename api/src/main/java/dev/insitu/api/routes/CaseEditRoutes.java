@@ -60,7 +60,7 @@ final class CaseEditRoutes {
     return coordinator
         .cases()
         .open(OpenCase.newBuilder().setKey(key).setEdit(edit).build(), asked)
-        .thenApply(CaseRoutes::reply);
+        .thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
   }
 
   private CompletableFuture<Reply> edit(Request request) {
@@ -86,7 +86,7 @@ final class CaseEditRoutes {
     return coordinator
         .cases()
         .edit(command.setOverrules(tag.isPresent()).build(), asked)
-        .thenApply(CaseRoutes::reply);
+        .thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
   }
 
   /** The tag of a coordinator that has yet to be upgraded does not count the alerts. */
@@ -108,7 +108,7 @@ final class CaseEditRoutes {
             .setId(CaseRoutes.idOf(request))
             .setEdit(editBy(asked).setList(request.arguments().get(1)))
             .build();
-    return coordinator.cases().putOnList(note, asked).thenApply(CaseRoutes::reply);
+    return coordinator.cases().putOnList(note, asked).thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
   }
 
   private static CaseEdit.Builder editBy(ChangeRequest asked) {

@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.protocol.proto.Case;
@@ -20,16 +21,16 @@ public final class CaseJson {
     return status.name().substring("CASE_".length()).toLowerCase(Locale.ROOT);
   }
 
-  static String tagOf(Case one) {
-    return "\"" + one.getVersion() + "." + CaseRows.alertCount(one) + "\"";
+  /** It counts the alerts only once every coordinator can read such a tag. */
+static String tagOf(Case one, FeatureLevel level) { String alerts = level.allows(FeatureLevel.V12) ? "." + CaseRows.alertCount(one) : ""; return "\"" + one.getVersion() + alerts + "\"";
   }
 
-  static void write(JsonGenerator json, Case one) throws IOException {
+  static void write(JsonGenerator json, Case one, FeatureLevel level) throws IOException {
     json.writeNumberField("id", one.getId());
     json.writeStringField("key", one.getKey());
     json.writeStringField("status", word(one.getStatus()));
     json.writeStringField("assignee", one.getAssignee().isEmpty() ? null : one.getAssignee());
-    json.writeStringField("etag", tagOf(one));
+    json.writeStringField("etag", tagOf(one, level));
     json.writeNumberField("opened_at", one.getOpenedMs());
     if (one.getEditedMs() != 0) {
       json.writeNumberField("edited_at", one.getEditedMs());

@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.insitu.api.csv.CaseCsv;
@@ -61,7 +62,7 @@ final class CaseRoutes {
             "GET",
             PATH,
             Route.Access.READ,
-            request -> coordinator.cases().find(idOf(request)).thenApply(CaseRoutes::reply)),
+            request -> coordinator.cases().find(idOf(request)).thenApply(one -> reply(one, coordinator.featureLevel()))),
         new Route("GET", PATH + "/alerts", Route.Access.READ, this::alerts)
             .withQuery("before", "limit"),
         new Route("GET", PATH + "/history", Route.Access.READ, this::history)
@@ -72,12 +73,11 @@ final class CaseRoutes {
     return Request.number("a case's id", request.arguments().get(0));
   }
 
-  static Reply reply(Case one) {
+  static Reply reply(Case one, FeatureLevel level) {
     return new Reply.Whole(
         200,
         "application/json",
-        Json.object(json -> CaseJson.write(json, one)),
-        Map.of("ETag", CaseJson.tagOf(one)));
+        Json.object(json -> CaseJson.write(json, one, level)), Map.of("ETag", CaseJson.tagOf(one, level)));
   }
 
   static CaseStatus statusOf(String word) {
@@ -100,9 +100,9 @@ final class CaseRoutes {
                     ? CsvPage.of(
                         request,
                         CaseCsv.COLUMNS,
-                        page.cases().stream().map(CaseRoutes::csvRow),
+                        page.cases().stream().map(this::csvRow),
                         page.next())
-                    : page("cases", page.cases(), CaseJson::write, page.next()));
+                    : page("cases", page.cases(), (json, one) -> CaseJson.write(json, one, coordinator.featureLevel()), page.next()));
   }
 
   private CaseSearch searchOf(Request request) {
@@ -133,9 +133,9 @@ final class CaseRoutes {
         .orElseThrow(() -> Problem.badRequest("a severity is low, medium, high or critical"));
   }
 
-  private static String csvRow(Case one) {
+  private String csvRow(Case one) {
     try {
-      return CaseCsv.row(TREES.readTree(Json.object(json -> CaseJson.write(json, one))));
+      return CaseCsv.row(TREES.readTree(Json.object(json -> CaseJson.write(json, one, coordinator.featureLevel()))));
     } catch (IOException impossibleInMemory) {
       throw new UncheckedIOException(impossibleInMemory);
     }
