@@ -108,7 +108,10 @@ final class CaseEditRoutes {
             .setId(CaseRoutes.idOf(request))
             .setEdit(editBy(asked).setList(request.arguments().get(1)))
             .build();
-    return coordinator.cases().putOnList(note, asked).thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
+    return coordinator
+        .cases()
+        .putOnList(note, asked)
+        .thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
   }
 
   private static CaseEdit.Builder editBy(ChangeRequest asked) {

@@ -1,8 +1,8 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.coordinator.cases.CaseRows;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseRule;
@@ -22,7 +22,9 @@ public final class CaseJson {
   }
 
   /** It counts the alerts only once every coordinator can read such a tag. */
-static String tagOf(Case one, FeatureLevel level) { String alerts = level.allows(FeatureLevel.V12) ? "." + CaseRows.alertCount(one) : ""; return "\"" + one.getVersion() + alerts + "\"";
+  static String tagOf(Case one, FeatureLevel level) {
+    String alerts = level.allows(FeatureLevel.V12) ? "." + CaseRows.alertCount(one) : "";
+    return "\"" + one.getVersion() + alerts + "\"";
   }
 
   static void write(JsonGenerator json, Case one, FeatureLevel level) throws IOException {

@@ -203,7 +203,7 @@ public final class CaseService implements CasesApi {
     EditCase.Builder dated =
         edit.toBuilder().setEdit(dated(edit.getEdit())).setAudit(audit.recordOf(actOf(edit, by)));
     if (!state.catalog().level().allows(FeatureLevel.V12)) {
-// An older coordinator would apply the command without this test.
+      // An older coordinator would apply the command without this test.
       dated.clearExpectedAlerts();
     }
     return new Command.Envelope(CommandBody.newBuilder().setEditCase(dated).build());
