@@ -4,7 +4,7 @@
 
 **Cause.** A case's tag ignored its alerts.
 
-**Fix.** The tag counts them, and the log refuses a verdict on another count. Below level 12 the coordinator that is asked makes that test, which leaves the moment until the commit open.
+**Fix.** The tag counts them, and the log refuses a verdict on another count. That needs feature level 12.
 
 **Cost.** A case that gains alerts faster than it can be read has to be closed on the command line.
 
