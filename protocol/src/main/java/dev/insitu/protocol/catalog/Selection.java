@@ -4,13 +4,8 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Evaluator;
-import dev.insitu.rules.Expressions;
-import dev.insitu.rules.Join;
-import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Schema;
-import java.util.BitSet;
 
 /**
  * What sites archive for a long lane: the events that are relevant to one rule, with the columns
@@ -35,35 +30,6 @@ public record Selection(Rule rule, Evaluator evaluator) {
                 .allMatch(
                     test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it)))
             || (level.allows(FeatureLevel.V12) && Overlap.narrows(other, kept)));
-  }
-
-  /**
-   * Whether what was archived while a list was empty is enough to select anew once it has entries.
-   * It is if entries can only excuse events, and the columns that are looked up are archived too.
-   */
-  public boolean outlastsFillingOf(String list) {
-    BitSet kept = rule.columns();
-    BitSet answers = new BitSet();
-    for (Schema source : rule.stream().sources()) {
-      for (int column = 0; column < source.columns().size(); column++) {
-        ListTest test = source.columns().get(column).test();
-        if (test != null && test.list().equals(list) && kept.get(positionOf(source, column))) {
-          answers.set(positionOf(source, column));
-          if (test.uncertain() != ListTest.CERTAIN
-              || !Expressions.columns(test.operand()).stream()
-                  .allMatch(it -> kept.get(positionOf(source, it)))) {
-            return false;
-          }
-        }
-      }
-    }
-    return Relevance.predicatesOf(rule.body())
-        .allMatch(test -> Narrowing.isNarrowedBy(answers, Narrowing.normalized(test)));
-  }
-
-  private int positionOf(Schema source, int column) {
-    Join join = rule.stream().join();
-    return join == null ? column : join.position(source.name(), column);
   }
 
   /** It compares each pair of simple tests at most once, and so misses some implications. */

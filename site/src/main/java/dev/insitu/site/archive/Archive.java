@@ -12,7 +12,6 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.site.archive.RowKeys.Table;
 import dev.insitu.site.archive.SortedStore.Write;
-import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.SavedBlock;
 import java.util.ArrayList;
@@ -66,7 +65,6 @@ public final class Archive {
   private long keptFromMs = Time.MIN_TIME;
   private long newestMs = Time.MIN_TIME;
   private int mostRowBytes;
-  private @Nullable Reselection reselection;
 
   /**
    * Every member has been shown the events before this number. It follows from the log alone, while
@@ -114,7 +112,6 @@ public final class Archive {
     leaptToMs = in.readSignedLong();
     leaptMs = in.readSignedLong();
     agreedSeq = in.hasMore() ? in.readSignedLong() : resumeSeq;
-    reselection = in.hasMore() ? Reselection.read(in) : null;
     owner.store.scan(
         ofDates,
         RowKeys.after(ofDates),
@@ -137,9 +134,6 @@ public final class Archive {
             leaptMs,
             agreedSeq)
         .forEach(out::writeSignedLong);
-    if (reselection != null) {
-      reselection.write(out);
-    }
     unwritten.add(Write.put(RowKeys.of(Table.ARCHIVES, id), out.toByteArray()));
     owner.commit(unwritten);
   }
@@ -190,17 +184,13 @@ public final class Archive {
       date.writeSignedLong(newestMs + 1);
       unwritten.add(Write.put(RowKeys.and(ofDates, seq), date.toByteArray()));
     }
-    put(seq, savedAtMs, owner.recent.publicSeq(seq) - seq, key, event);
-    resumeSeq = seq + 1;
-  }
-
-  private void put(long seq, long savedAtMs, long publicOffset, String key, Event event) {
-    byte[] row = rows().encode(savedAtMs, publicOffset, event);
+    byte[] row = rows().encode(savedAtMs, owner.recent.publicSeq(seq) - seq, event);
     unwritten.add(Write.put(RowKeys.and(byNumber, seq), row));
     unwritten.add(Write.put(keyOf(key, seq), row));
     newestMs = Math.max(newestMs, event.time());
     oldestMs = Math.min(oldestMs, savedAtMs);
     mostRowBytes = Math.max(mostRowBytes, row.length);
+    resumeSeq = seq + 1;
     deletions++;
   }
 
@@ -240,62 +230,6 @@ public final class Archive {
       resumeSeq = untilSeq;
     }
     agreedSeq = untilSeq;
-    commit();
-  }
-
-  // Selecting anew after a list's first filling.
-
-  /** Call it before this archive is given any event. */
-  void reselectFrom(Archive source, String list) {
-    reselection = new Reselection(source.id, list, source.firstSeq, Reselection.MOST_BEATS);
-    newestMs = source.newestMs;
-    leaptToMs = source.leaptToMs;
-    leaptMs = source.leaptMs;
-  }
-
-  /** Null unless older events are yet to come. None of those can be read until all are here. */
-  @Nullable Reselection reselection() {
-    return reselection;
-  }
-
-  /** Takes one beat's step. Every member must call it at the same places in the log. */
-  public void reselect(SiteLists lists) {
-    Reselection work = reselection;
-    if (work == null) {
-      return;
-    }
-    Archive source = owner.withId(work.source());
-    NavigableMap<Long, byte[]> taken = new TreeMap<>();
-    boolean canGoOn = work.beatsLeft() > 0 && lists.hasFirstVersion(work.list());
-    if (canGoOn) {
-      source.scan(
-          work.nextSeq(),
-          firstSeq,
-          (seq, row) -> {
-            taken.put(seq, row);
-            return taken.size() < Reselection.ROWS_PER_BEAT;
-          });
-    }
-    taken.forEach(
-        (seq, row) -> {
-          Event event = rows().answeredAnew(rows().decode(seq, row).event(), work.list(), lists);
-          if (rows().selection.evaluator().isRelevant(event)) {
-            put(
-                seq,
-                ArchivedRows.savedAtMs(row),
-                ArchivedRows.publicOffset(row),
-                rows().selection.rule().keyOf(event),
-                event);
-          }
-        });
-    if (taken.size() == Reselection.ROWS_PER_BEAT) {
-      reselection = work.resumingAt(taken.lastKey() + 1);
-    } else {
-      reselection = null;
-      firstSeq = Math.min(firstSeq, source.firstSeq);
-      keptFromMs = canGoOn ? source.keptFromMs : keptFromMs;
-      oldestMs = Time.MIN_TIME;
-    }
     commit();
   }
 

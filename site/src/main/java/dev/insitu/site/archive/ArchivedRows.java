@@ -5,12 +5,9 @@ import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
-import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
-import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.store.SavedEvent;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -76,19 +73,6 @@ final class ArchivedRows {
       values[position] = in.readValue();
     }
     return new SavedEvent(seq, savedAtMs, new Event(timeMs, site, Arrays.asList(values)));
-  }
-
-  /** The event with one list's answers replaced by those of its first version. */
-  Event answeredAnew(Event event, String list, SiteLists lists) {
-    Event answered = lists.answeringRow(stream, 0, event);
-    List<Value> values = new ArrayList<>(event.values());
-    for (int position : positions) {
-      ListTest test = stream.columns().get(position).test();
-      if (test != null && test.list().equals(list)) {
-        values.set(position, answered.value(position));
-      }
-    }
-    return new Event(event.time(), site, values);
   }
 
   static long savedAtMs(byte[] row) {

@@ -84,7 +84,8 @@ public final class LaneCache {
       this.index = recent;
       this.histories = new KeyHistories(store, tape);
     } else {
-      ArchivedEvents events = new ArchivedEvents(archives, lane, site.catalog());
+      ArchivedEvents events =
+          new ArchivedEvents(archives, lane, site.catalog().extras().getFilledListsList());
       this.store = events;
       this.index = new ArchiveIndex(events, recent, site::reportedSeq);
       this.histories = new StoredHistories(archives, lane.id(), store, index, site.closedMs());
