@@ -11,6 +11,9 @@ Both make the coordinators evaluate windows anew. That is safe only if a missing
 `ShardEnvironment.judgedBy` says which ends a version gives a verdict on. Under `SETTLE` it leaves out the windows that began before the last loss or the removal of a site that the rule covers.
 That site's gap already spans them. Evaluation, the pending list and a key's status all ask it.
 
+A second tester (a model) found that this first fix also silenced a `FROM NOW` rule that was put afterwards, for its whole window. Such a rule counts no lost event.
+It now gives its verdicts and does not name the site, and from feature level 12 on it does not prolong the site's gap.
+
 ## Cost and limits
 
 Such a rule is silent for one `WITHIN` after a loss or a removal, even if the site had been idle: no coordinator can know what it saved after its last report.

@@ -5,6 +5,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.Collection;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -28,9 +29,15 @@ public final class AnsweredWindows {
   }
 
   /** The last end that any version answers for whose window can hold such an event of the site. */
-  public long lastEndHolding(String site, long eventMs) {
+  public long lastEndHolding(String site, long eventMs, long savedMs) {
     long lastMs = Time.MIN_TIME;
-    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
+    List<LaneSpec.Member> counting =
+        lanes.all().stream()
+            .filter(lane -> lane.countsFromMs() <= savedMs)
+            .flatMap(lane -> lane.members().stream())
+            .filter(it -> !it.preparing())
+            .toList();
+    for (LaneSpec.Member member : counting) {
       Rule rule = rules.ruleOf(member);
       long endMs = Math.min(eventMs + rule.withinMs(), member.untilMs());
       if (rule.covers(site) && endMs >= member.fromMs()) {

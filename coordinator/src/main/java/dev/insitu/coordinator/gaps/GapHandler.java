@@ -188,7 +188,10 @@ public final class GapHandler implements StateHandler {
           catalog
               .rulebook()
               .windows()
-              .lastEndHolding(lost.site(), lost.raisedAtMs() + Time.EARLIEST_MS);
+              .lastEndHolding(
+                  lost.site(),
+                  lost.raisedAtMs() + Time.EARLIEST_MS,
+                  isOfLevel12() ? lost.raisedAtMs() : Time.MAX_TIME);
       if (untilMs > lost.untilMs()) {
         // It ends no wait for the site, which may be away.
         records.append(batch, new Command.Gap(lost.site(), lost.fromMs(), untilMs, atMs));
@@ -198,6 +201,10 @@ public final class GapHandler implements StateHandler {
             new Command.Gap(lost.site(), lost.fromMs(), untilMs, lost.raisedAtMs()));
       }
     }
+  }
+
+  private boolean isOfLevel12() {
+    return catalog.ruleSet().catalog().level().allows(FeatureLevel.V12);
   }
 
   private void publishRuleGap(Batch batch, Command.Gap gap) {
@@ -232,10 +239,7 @@ public final class GapHandler implements StateHandler {
   /** A site's loss or removal ends the wait for it, and its gap tells only of its own events. */
   public void publishLostEvents(
       Batch batch, String site, long savedFromMs, long savedUntilMs, long atMs) {
-    long begunMs =
-        catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)
-            ? sites.begunMs(site)
-            : Time.MIN_TIME;
+    long begunMs = isOfLevel12() ? sites.begunMs(site) : Time.MIN_TIME;
     Command.Gap gap =
         gapForEvents(
             site, Math.max(savedFromMs, Math.min(begunMs, savedUntilMs)), savedUntilMs, atMs);

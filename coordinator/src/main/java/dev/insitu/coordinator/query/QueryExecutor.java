@@ -166,9 +166,10 @@ public final class QueryExecutor {
   private KeyStatus status(KeyQuestion question, WindowFetch.Finding finding) {
     WindowFetch window = question.window;
     boolean allHeard = finding.context().unheard().isEmpty();
-    List<String> removed = environment.removedSitesOf(window.member.rule(), question.askedMs);
-    boolean isJudged =
-        environment.isJudgedBy(window.member, question.askedMs, finding.context().nowMs());
+    List<String> removed =
+        environment.removedSitesOf(
+            window.member.rule(), question.askedMs, finding.context().lane().spec().countsFromMs());
+    boolean isJudged = environment.isJudgedBy(window.member, question.askedMs, finding.context());
     boolean match =
         isJudged
             && window.reachesThreshold(finding)

@@ -465,7 +465,7 @@ public final class LaneEvaluator {
     return !window.waitingFor().isEmpty()
         && !window.isListedByAnother(member.rule())
         && window.endMs() >= state.context().horizonMs()
-        && environment.isJudgedBy(member, window.endMs(), state.context().nowMs())
+        && environment.isJudgedBy(member, window.endMs(), state.context())
         && !isAlerted(member, window.key(), window.endMs());
   }
 

@@ -76,7 +76,7 @@ final class RuleEvaluator {
     Obligation.Background costly = owed.background;
     Span all = costly == null ? owed.ends : costly.ends.hull(costly.deferred);
     Span newest =
-        environment.judgedBy(member, NewestWindows.ends(member, context.nowMs()), context.nowMs());
+        environment.judgedBy(member, NewestWindows.ends(member, context.nowMs()), context);
     if (all == null
         || newest.isEmpty()
         || all.firstMs() >= newest.firstMs()
@@ -111,7 +111,7 @@ final class RuleEvaluator {
       long budget) {
     EvaluationContext context = state.context();
     Span all = lane.unexpired(Span.hull(unweighed, owed.takeUndecided()));
-    Span ends = all == null ? null : environment.judgedBy(member, all, context.nowMs());
+    Span ends = all == null ? null : environment.judgedBy(member, all, context);
     if (ends == null || ends.isEmpty()) {
       open.table.take(owed);
       return 0;

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.alerts.Evidence;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.memory.MemoryBudget;
@@ -10,6 +11,7 @@ import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
@@ -52,7 +54,10 @@ public record ShardEnvironment(
   private AlertProposer.Ticket propose(
       Command.Alert alert, Rule rule, List<SiteId> counted, long readPosition) {
     List<String> unheard = new ArrayList<>(alert.unheard());
-    unheard.addAll(removedSitesOf(rule, alert.endMs()));
+    AlertSummary summary = alert.summary();
+    unheard.addAll(
+        removedSitesOf(
+            rule, alert.endMs(), summary == null ? Time.MIN_TIME : summary.countsFromMs()));
     counted.forEach(site -> unheard.remove(site.name()));
     boolean isOfLevel9 = alertLog.catalog().level().allows(FeatureLevel.V9);
     Command.Alert allowed = isOfLevel9 ? alert : alert.withSummary(null);
@@ -67,7 +72,7 @@ public record ShardEnvironment(
    * a match, so no window is judged that began before a site lost its events or was removed. That
    * site's gap stands for them.
    */
-  public Span judgedBy(LaneRule member, Span ends, long nowMs) {
+  public Span judgedBy(LaneRule member, Span ends, EvaluationContext context) {
     Rule rule = member.rule();
     long lostMs = Time.MIN_TIME;
     if (rule.settles()) {
@@ -80,21 +85,28 @@ public record ShardEnvironment(
         if (rule.covers(site)) {
           // An owner goes by its deployment file before the log has the removal.
           long removedMs = alertLog.removedMs(site);
-          lostMs = Math.max(lostMs, removedMs == Time.MAX_TIME ? nowMs : removedMs);
+          lostMs = Math.max(lostMs, removedMs == Time.MAX_TIME ? context.nowMs() : removedMs);
         }
       }
     }
-    return ends.within(Math.max(member.fromMs(), lostMs + rule.reachMs()), member.untilMs() - 1);
+    // A rule with FROM NOW lacks nothing that was saved before its instant.
+    long firstMs =
+        lostMs < context.lane().spec().countsFromMs() ? Time.MIN_TIME : lostMs + rule.reachMs();
+    return ends.within(Math.max(member.fromMs(), firstMs), member.untilMs() - 1);
   }
 
-  public boolean isJudgedBy(LaneRule member, long endMs, long nowMs) {
-    return !judgedBy(member, new Span(endMs, endMs), nowMs).isEmpty();
+  public boolean isJudgedBy(LaneRule member, long endMs, EvaluationContext context) {
+    return !judgedBy(member, new Span(endMs, endMs), context).isEmpty();
   }
 
-  /** The removed sites that may have had events in the rule's window with this end. */
-  public List<String> removedSitesOf(Rule rule, long endMs) {
+  /**
+   * The removed sites that may have had events in the rule's window with this end, saved from
+   * {@code countsFromMs} on.
+   */
+  public List<String> removedSitesOf(Rule rule, long endMs, long countsFromMs) {
     return sites.removed().stream()
         .filter(rule::covers)
+        .filter(site -> countsFromMs <= alertLog.removedMs(site))
         .filter(site -> endMs - rule.withinMs() - Time.EARLIEST_MS < alertLog.removedMs(site))
         .toList();
   }

@@ -70,7 +70,7 @@ final class WindowAudit {
     }
     for (Span ends : owedBefore.getOrDefault(rule.id(), List.of())) {
       Span young = ends.within(lane.context().horizonMs(), Time.MAX_TIME - 1);
-      Span own = environment.judgedBy(rule, young, lane.context().nowMs());
+      Span own = environment.judgedBy(rule, young, lane.context());
       if (!own.isEmpty() && (after == null || !after.contains(own))) {
         throw new AssertionError(
             "%s owed %s, and has kept or decided only %s"

@@ -7,6 +7,7 @@ import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import java.util.List;
@@ -61,6 +62,25 @@ class SettleWithLostEventsTest {
     long endMs = callAndLose(stage, loss);
 
     assertThat(stage.alerts()).extracting(Command.Alert::endMs).containsExactly(endMs);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aRuleThatCountsOnlyLaterEventsLacksNothing(Loss loss) {
+    Stage stage = new Stage(RULES.formatted("", UPPER_BOUND, 2));
+    callAndLose(stage, loss);
+    String rule =
+        "CREATE RULE fresh ON calls PARTITION BY caller WITHIN 30 DAYS FROM NOW HAVING COUNT(*) = 2 SETTLE 1 SECOND;";
+    Command put = new Command.PutRule(rule, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(15_000);
+    long endMs = callTwice(stage);
+    stage.pass(5_000);
+
+    assertThat(stage.alerts())
+        .singleElement()
+        .matches(alert -> alert.endMs() == endMs && alert.unheard().isEmpty());
+    assertThat(stage.gaps()).hasSize(1);
   }
 
   private static long callAndLose(Stage stage, Loss loss) {
