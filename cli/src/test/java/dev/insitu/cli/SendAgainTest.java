@@ -43,6 +43,17 @@ class SendAgainTest extends SendFixture {
     assertThat(site.numbers()).isEqualTo(upTo(2));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {4_998, 5_000})
+  void anExportWithItsNewestRowsFirstGrowsAndIsRenamed(int added) throws IOException {
+    Path file = append("a.csv", HEADER + rows(0, 1_000));
+    site.send(file);
+    site.send(Files.writeString(file, HEADER + rows(1_000, 1_000 + added) + rows(0, 1_000)));
+    site.send(Files.move(file, in.resolve("b.csv")));
+
+    assertThat(site.numbers()).isEqualTo(upTo(1_000 + added));
+  }
+
   @Test
   void anotherFileWithAnEqualRowIsSavedWhole() throws IOException {
     Path file = append("a.csv", HEADER + rows(0, 3));

@@ -4,6 +4,8 @@ import dev.insitu.cli.events.Destination.Held;
 import dev.insitu.cli.events.SentFiles.Sending;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
@@ -23,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * row of the file, so equal rows stay separate events.
  */
 final class SentRows {
+  private static final int SAMPLE_STRIDE = 256;
+  private static final int MANY_ROWS = 100;
+
   /** A batch of an earlier sending. */
   private static final class Earlier {
     final BatchLog.Entry entry;
@@ -46,6 +51,14 @@ final class SentRows {
   private String name;
   private String earlierName = "";
   private String salt = "";
+
+  /** What was sent from the same path, until it proves to be of this file. */
+  private final List<BatchLog.Entry> ofPath = new ArrayList<>();
+
+  /** Some rows of each of those batches, so that a new file need not read them again and again. */
+  private final LongSet sampleOfPath = new LongOpenHashSet();
+
+  private boolean samePath;
   private boolean hasBegun;
   private @Nullable BatchLog log;
 
@@ -59,9 +72,10 @@ final class SentRows {
     addresses = Fingerprints.of(sites.addresses());
   }
 
-  /** The positions of the saved ones among the file's next rows. */
-  BitSet findSaved(List<Held> rows) throws IOException, InterruptedException {
-    if (!hasBegun) {
+  /** Looks at the file's next rows, and tells whether they show that its path was sent before. */
+  boolean recognizesPath(List<Held> rows) throws IOException {
+    boolean isFirst = !hasBegun;
+    if (isFirst) {
       hasBegun = true;
       recognize(rows);
       Held first = rows.get(0);
@@ -75,6 +89,19 @@ final class SentRows {
         log.nameSite(name);
       }
     }
+    return samePath
+        || ((isFirst || rows.stream().anyMatch(held -> sampleOfPath.contains(held.fingerprint())))
+            && sharesMostRows(rows));
+  }
+
+  void adoptPath() {
+    samePath = true;
+    ofPath.forEach(this::adopt);
+    ofPath.clear();
+  }
+
+  /** The positions of the saved ones among the rows that {@link #recognizesPath} has seen last. */
+  BitSet findSaved(List<Held> rows) throws IOException, InterruptedException {
     BitSet saved = new BitSet();
     if (earlier.isEmpty()) {
       return saved;
@@ -125,31 +152,33 @@ final class SentRows {
     lines.defaultReturnValue(Long.MAX_VALUE);
     lines.put(rows.get(0).fingerprint(), 0);
     rows.forEach(held -> lines.putIfAbsent(held.fingerprint(), held.row().line()));
-    List<BatchLog.Entry> ofPath = new ArrayList<>();
-    boolean samePath = false;
+    // A sending logs only what it added to the earlier ones from its path.
+    LongSet sources = new LongOpenHashSet();
+    files.all().stream()
+        .filter(sending -> lines.get(sending.firstRow()) <= sending.firstLine())
+        .forEach(sending -> sources.add(sending.source()));
+    samePath = sources.contains(source);
     for (Sending sending : files.all()) {
-      boolean sameStart = lines.get(sending.firstRow()) <= sending.firstLine();
       if (sending.source() == source) {
         ofPath.addAll(sending.log().entries());
-        samePath |= sameStart;
-      } else if (sameStart) {
+      } else if (sources.contains(sending.source())) {
         sending.log().entries().forEach(this::adopt);
       }
     }
-    if (samePath || sharesMostRows(ofPath, rows)) {
-      ofPath.forEach(this::adopt);
-    }
   }
 
-  /** Most of the file's first rows, or most of any one batch. */
-  private static boolean sharesMostRows(List<BatchLog.Entry> batches, List<Held> rows)
-      throws IOException {
+  /** Most of these rows, most of one batch, or the last of many, with which the old ones begin. */
+  private boolean sharesMostRows(List<Held> rows) throws IOException {
     Long2IntOpenHashMap unmatched = countsOf(rows);
     int sharedInAll = 0;
-    for (BatchLog.Entry batch : batches) {
+    for (BatchLog.Entry batch : ofPath) {
       int shared = 0;
       for (LongBuffer sent = batch.rows(); sent.hasRemaining(); ) {
-        shared += takeOne(unmatched, sent.get()) ? 1 : 0;
+        long row = sent.get();
+        shared += takeOne(unmatched, row) ? 1 : 0;
+        if (sent.position() % SAMPLE_STRIDE == 1 || !sent.hasRemaining()) {
+          sampleOfPath.add(row);
+        }
       }
       sharedInAll += shared;
       if (Likeness.isTelling(shared, batch.count())
@@ -157,7 +186,8 @@ final class SentRows {
         return true;
       }
     }
-    return false;
+    return rows.size() >= MANY_ROWS
+        && !unmatched.containsKey(rows.get(rows.size() - 1).fingerprint());
   }
 
   /** Of two batches under one key, the later is meant, unless it went to other addresses. */

@@ -59,6 +59,7 @@ final class Shipment {
   private String path = "";
   private long heldCharacters;
   private int heldRows;
+  private boolean sentBefore;
 
   /**
    * @param parcel null for a file, which stops at a row that a site refuses for more than its age.
@@ -131,8 +132,13 @@ final class Shipment {
   /** Sends the rows that wait. */
   void flush() throws IOException, InterruptedException {
     for (Destination to : destinations.values()) {
-      boolean logged = hasTimes(to) || (parcel != null && !to.rows.isEmpty());
-      to.markSaved(logged ? to.sent.findSaved(to.rows) : new BitSet());
+      sentBefore |= isLogged(to) && to.sent.recognizesPath(to.rows);
+    }
+    for (Destination to : destinations.values()) {
+      if (sentBefore) {
+        to.sent.adoptPath();
+      }
+      to.markSaved(isLogged(to) ? to.sent.findSaved(to.rows) : new BitSet());
       while (!to.rows.isEmpty()) {
         List<Held> done = to.rows.subList(0, settleFirstRows(to));
         done.forEach(held -> to.keys.pass(held.row().text()));
@@ -142,6 +148,10 @@ final class Shipment {
     }
     heldRows = 0;
     heldCharacters = 0;
+  }
+
+  private boolean isLogged(Destination to) {
+    return hasTimes(to) || (parcel != null && !to.rows.isEmpty());
   }
 
   private static boolean hasTimes(Destination to) {
