@@ -11,6 +11,7 @@ An upload took its place among the changes only once it had arrived and been sor
 ## Fix
 
 It now takes its place when it is asked for. Its floor is the version of that instant, so later edits stay on top, and it yields to an upload that was asked for later.
+Dates allow half a second for clocks, so the floor is also never later than the version that the request found on its arrival.
 Adding an entry that is already there makes a version too, or an earlier upload would drop it.
 
 Logging the start before the sort would miss the time on the wire, and would let a file with a bad line end another upload.

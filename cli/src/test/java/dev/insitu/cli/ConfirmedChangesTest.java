@@ -8,9 +8,13 @@ import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.net.Socket;
+import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -112,6 +116,29 @@ class ConfirmedChangesTest {
         .containsOnly(200);
     assertThat(read("lists", "show", "twice", "--json"))
         .contains("\"name\":\"twice\",\"version\":1,", "\"size\":300000");
+  }
+
+  @Test
+  void anEditJustAfterAnUploadHasBegunStaysOnTopOfIt() throws Exception {
+    cluster.run("lists", "put", "begun", cluster.file("begun.txt", "old"));
+    Nodes editor = coordinators();
+    URI node = URI.create(urlOf("c2"));
+    try (Socket upload = new Socket(node.getHost(), node.getPort())) {
+      String head =
+          "PUT /v1/lists/begun HTTP/1.1\r\nHost: c2\r\nAuthorization: Bearer %s\r\nExpect: 100-continue\r\nContent-Length: 3\r\n\r\n"
+              .formatted(cluster.processes().token());
+      upload.getOutputStream().write(head.getBytes(UTF_8));
+      BufferedReader answer =
+          new BufferedReader(new InputStreamReader(upload.getInputStream(), UTF_8));
+      assertThat(answer.readLine()).contains("100");
+
+      editor.call("PUT", "/v1/lists/begun/added", "");
+      upload.getOutputStream().write("new".getBytes(UTF_8));
+
+      assertThat(answer.lines().filter(line -> line.startsWith("HTTP")).findFirst())
+          .hasValue("HTTP/1.1 200 OK");
+    }
+    assertThat(entries("begun")).isEqualTo("added new");
   }
 
   /** One user, who alone changes one thing, and so knows what it must be at any time. */

@@ -30,9 +30,10 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.SortedSet;
@@ -60,8 +61,11 @@ public final class ListService implements ListsApi, AutoCloseable {
   private final ExecutorService uploads =
       Executors.newCachedThreadPool(new DefaultThreadFactory("list-upload", true));
 
-  /** The bodies of uploads, for as long as their files exist. Only the HTTP thread uses it. */
-  private final List<Path> bodies = new ArrayList<>();
+  /**
+   * The bodies of uploads, for as long as their files exist, each with the lists as they were when
+   * it began to arrive. Only the HTTP thread uses it.
+   */
+  private final Map<Path, CompletableFuture<List<ListHead>>> bodies = new HashMap<>();
 
   /**
    * The supplier of the log throws a {@link Problem} while this coordinator has yet to learn it.
@@ -160,13 +164,16 @@ public final class ListService implements ListsApi, AutoCloseable {
   @Override
   public Path newUploadFile() {
     requireLevel();
-    bodies.removeIf(Files::notExists);
+    bodies.keySet().removeIf(Files::notExists);
     if (bodies.size() >= MOST_UPLOADS) {
       throw Problem.overloaded("this coordinator is taking " + MOST_UPLOADS + " lists already");
     }
     try {
       Path file = Files.createTempFile(Files.createDirectories(folder), "body", null);
-      bodies.add(file);
+      bodies.put(
+          file,
+          read(() -> names().stream().map(log.get().lists()::head).toList())
+              .exceptionally(unavailable -> List.of()));
       return file;
     } catch (IOException failure) {
       throw diskProblem(failure);
@@ -176,11 +183,21 @@ public final class ListService implements ListsApi, AutoCloseable {
   @Override
   public CompletableFuture<Status> replace(
       String list, Path file, long changedMs, boolean mayEmpty, ChangeRequest request) {
-    return read(() -> {
-          requireLevel();
-          return new ListUpload(
-              runtime, log.get(), changes, list, request, refusal -> explain(list, refusal));
-        })
+    return Objects.requireNonNull(bodies.get(file))
+        .thenCompose(
+            onArrival ->
+                read(
+                    () -> {
+                      requireLevel();
+                      return new ListUpload(
+                          runtime,
+                          log.get(),
+                          changes,
+                          list,
+                          request,
+                          onArrival,
+                          refusal -> explain(list, refusal));
+                    }))
         .thenApplyAsync(
             upload -> {
               try {

@@ -69,6 +69,7 @@ final class ListUpload {
       ChangeService changes,
       String list,
       ChangeRequest request,
+      List<ListHead> onArrival,
       Function<ChangeOutcome, Problem> explain) {
     this.runtime = runtime;
     this.state = state;
@@ -84,12 +85,15 @@ final class ListUpload {
     // their dates decide between them, with no allowance for clocks that differ.
     long knownMs = Math.max(dated.getEarliestMs(), lastUploadAskedMs(dated));
     stamp = dated.toBuilder().setYieldsAfterMs(Math.min(dated.getYieldsAfterMs(), knownMs)).build();
-    floor = versionWhenAsked(rows, stamp, runtime::nowMs);
+    // No version after the one that the request found is older than it, whatever the clocks say.
+    ListHead latest =
+        onArrival.stream().filter(it -> it.getName().equals(list)).findAny().orElseGet(rows::head);
+    floor = versionWhenAsked(rows, latest, stamp, runtime::nowMs);
   }
 
   /** The last version that may have been confirmed before the client asked. */
-  static ListVersion versionWhenAsked(ListRows rows, RequestStamp stamp, LongSupplier nowMs) {
-    ListHead head = rows.head();
+  static ListVersion versionWhenAsked(
+      ListRows rows, ListHead head, RequestStamp stamp, LongSupplier nowMs) {
     if (head.getVersion().getChangedMs() > nowMs.getAsLong() + Time.CLOCKS_DIFFER_MS) {
       // Cluster time was set back, so the versions' dates say nothing.
       return head.getVersion();
