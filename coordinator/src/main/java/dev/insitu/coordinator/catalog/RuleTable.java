@@ -39,8 +39,12 @@ final class RuleTable {
   /** The span of ends for which a version answers, under any filter. */
   private record Tenure(Rule rule, int version, long fromMs, long untilMs) {}
 
-  /** What the long lanes archive for each of their versions. */
-  private record Archived(List<LaneSpec> lanes) {
+  /**
+   * What the long lanes archive for each of their versions.
+   *
+   * @param forgotten the rules that were in force all along, if an emptied log knew nothing of them
+   */
+  private record Archived(List<LaneSpec> lanes, Optional<HeldRules> forgotten) {
     Optional<LaneSpec.Keep> of(Rule rule, int version) {
       return lanes.stream()
           .filter(
@@ -48,7 +52,18 @@ final class RuleTable {
                   lane.members().stream()
                       .anyMatch(it -> it.version() == version && it.text().equals(rule.text())))
           .flatMap(lane -> Stream.ofNullable(lane.keep()))
-          .findFirst();
+          .findFirst()
+          .map(own -> continued(rule, own).orElse(own));
+    }
+
+    /**
+     * A FROM NOW rule gets the instant that it would have kept, had the log known its predecessor.
+     */
+    private Optional<LaneSpec.Keep> continued(Rule rule, LaneSpec.Keep own) {
+      return forgotten
+          .filter(held -> rule.fromNow())
+          .map(held -> LaneChoice.of(held, rule, own.countsFromMs()).keep())
+          .filter(earlier -> earlier.countsFromMs() < own.countsFromMs());
     }
   }
 
@@ -215,14 +230,16 @@ final class RuleTable {
   }
 
   /** Takes the lost catalog's rules, and then repeats the changes that it lacks. */
-  void rebaseOnto(CatalogMerge merge, int leastVersion) {
+  void rebaseOnto(CatalogMerge merge, int leastVersion, boolean wasEmptied) {
     Map<String, NamedRule> own = new LinkedHashMap<>(rules);
     List<Tenure> tenures = tenures();
-    Archived archived =
-        new Archived(level.get().allows(FeatureLevel.V12) ? lanes.all() : List.of());
+    List<LaneSpec> ownLanes = level.get().allows(FeatureLevel.V12) ? lanes.all() : List.of();
     rules.clear();
     lanes.reopen(readopt(merge.lost().lanes()));
     keepLiveFrom(own);
+    Archived archived =
+        new Archived(
+            ownLanes, wasEmptied && !ownLanes.isEmpty() ? Optional.of(held()) : Optional.empty());
     List<Tenure> adopted = tenures();
     Set<String> names = new TreeSet<>(merge.ownStamps().keySet());
     names.addAll(own.keySet());

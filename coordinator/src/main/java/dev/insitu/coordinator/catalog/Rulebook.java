@@ -304,13 +304,14 @@ public final class Rulebook {
       return;
     }
     rules.clearParsed();
+    boolean wasEmptied = lossFoundMs.isEmpty() && lost.beganMs() < foundedMs;
     boolean newest = lost.changedMs() > recoveredThroughMs;
     // Rules files never overrule the cluster, so all that came from them alone gives way.
     boolean onlyFiles = newest && catalog.changedMs() == -foundedMs;
     if (onlyFiles) {
       streams.clear();
     }
-    setLevel(onlyFiles ? lost.level() : leastLevelBeside(lost).max(lost.level()));
+    setLevel(onlyFiles ? lost.level() : leastLevel(wasEmptied).max(lost.level()));
     lost.streams().forEach(stream -> streams.merge(stream.name(), stream, SchemaEvolution::widen));
     CatalogMerge merge = new CatalogMerge(catalog, history.stamps(), lost, newest);
     boolean merges = newest || merge.bringsLaterChange();
@@ -333,7 +334,7 @@ public final class Rulebook {
     }
     if (merges) {
       recoveredThroughMs = Math.max(recoveredThroughMs, lost.changedMs());
-      rules.rebaseOnto(merge, leastVersion);
+      rules.rebaseOnto(merge, leastVersion, wasEmptied);
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }
@@ -349,8 +350,7 @@ public final class Rulebook {
    * An emptied log was founded at the newest level, which the cluster may not have reached.
    * Whatever clients have put since needs no more than level 10.
    */
-  private FeatureLevel leastLevelBeside(Message.Catalog lost) {
-    boolean wasEmptied = lossFoundMs.isEmpty() && lost.beganMs() < foundedMs;
+  private FeatureLevel leastLevel(boolean wasEmptied) {
     return wasEmptied && catalog.level().allows(FeatureLevel.V12)
         ? FeatureLevel.V10
         : catalog.level();

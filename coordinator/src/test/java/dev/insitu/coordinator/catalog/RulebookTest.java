@@ -248,6 +248,21 @@ class RulebookTest {
         .containsExactly(new LaneSpec.Keep(mule.formatted(9), 20));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {9, 8})
+  void aRuleThatIsPutAgainOnAnEmptiedLogGetsItsInstantBack(int bound) {
+    String mule =
+        "CREATE RULE mule ON s PARTITION BY a WITHIN 30 DAYS FROM NOW HAVING COUNT(*) >= %d;";
+    Log lost = founded().then(new Command.PutRule(mule.formatted(9), 20)).activate("mule", 20);
+    Log log = new Log().vote("c0", COLUMNS, 30).vote("c1", COLUMNS, 30);
+    log.then(new Command.PutRule(mule.formatted(bound), 40)).activate("mule", 40);
+
+    assertThat(log.recover(lost.state.catalog(), 50).state.catalog().lanes())
+        .filteredOn(lane -> lane.keep() != null)
+        .extracting(LaneSpec::keep)
+        .containsExactly(new LaneSpec.Keep(mule.formatted(9), 20));
+  }
+
   @Test
   void theShadowsLogJumpsToAGapEvenIfItHasLostAllItsRecords() {
     Log log = founded().recover(founded().put("other", "b = 'y'", 30).state.catalog(), 50);
