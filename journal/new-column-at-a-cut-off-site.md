@@ -1,4 +1,4 @@
-# A cut-off site dropped a new column of Kafka's records
+# A cut-off site dropped a new column of Kafka's records in silence
 
 ## How it showed
 
@@ -6,19 +6,18 @@ A tester (a model) found it on real processes. A stream gained a column during a
 
 ## Cause
 
-Before it left out a field, the source asked only its own site for the latest catalog.
+A site that is cut off can't tell a new column from an extra field.
 
 ## Fix
 
-A field that is new waits until a coordinator, after a barrier in its log, has named a catalog that the site has (`ExtraFields`, `CatalogQuestions`). The question is asked after the record was read.
-The site stores each field that it leaves out, or a failover during a cut would stop a topic whose records have always had one.
+The source remembers the fields that it leaves out, and reports a loss when one proves to be a column (`ExtraFields`). The values are still lost.
 
-To wait without end would turn all that waits into dead letters after an hour. So a field is given up when an event is 30 minutes old, and the source reports a loss if it later proves to be a column.
+We tried to hold a new field until a coordinator had confirmed the site's streams. That kept the values, but a tester showed that one extra field then stopped a cut-off site's topic, and that late records expired behind it. So it was undone.
 
 ## Cost
 
-A new field costs a round trip and up to 250 ms. During a cut it holds up its whole topic. A member that takes over does not know which fields were given up, and so reports no loss.
+`insitu status` exits with 3 for ten minutes whenever a stream takes up a field that was left out, even without a cut. A member that takes over does not know what its predecessor left out.
 
 ## Test
 
-`KafkaSourceTest.aNewFieldWaits…`, `aFieldThatWasLeftOutBefore…` and `aLongCut…`.
+`KafkaSourceTest.aFieldThatWasLeftOutAndProvesToBeAColumnIsALoss`.

@@ -14,7 +14,7 @@ The JDK's client throws on the first answer. It also used the other's connection
 
 ## Cost
 
-Three more libraries, of about 2 MB. A body that stalls costs 100 ms.
+Three more libraries, of about 2 MB. Each answer with a body costs a new connection, since a wrong length would spoil the next answer.
 
 ## Test
 

@@ -70,7 +70,6 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
   Failover failover = Failover.NONE;
   String firstAddresses = "";
   volatile long passedMs;
-  volatile boolean hearsCoordinators = true;
   volatile Schema stream = CALLS;
   FeatureLevel level = FeatureLevel.NEWEST;
   volatile long reachedMs;
@@ -233,13 +232,7 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
             List.of(source),
             List.of());
     allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
-    new KafkaSource(
-            kafka,
-            source,
-            this,
-            () -> completedFuture(bookmarks),
-            (version, atMs) -> hearsCoordinators)
-        .work(this);
+    new KafkaSource(kafka, source, this, () -> completedFuture(bookmarks)).work(this);
   }
 
   @Override
@@ -298,7 +291,7 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
 
   @Override
   public long monotonicMs() {
-    return System.nanoTime() / 1_000_000 + passedMs;
+    return System.nanoTime() / 1_000_000;
   }
 
   @Override

@@ -220,48 +220,18 @@ class KafkaSourceTest extends KafkaFixture {
   }
 
   @Test
-  void aNewFieldWaitsUntilACutOffSiteHasHeardOfItsColumn() throws Exception {
-    FutureTask<Void> turn = awaitCoordinators("column");
-    assertThat(saved).isEmpty();
-
-    stream = Script.parseStream("CREATE STREAM calls (channel INT NULL, n INT)");
-    turn.get();
-    assertThat(saved).containsExactly(7L);
-  }
-
-  @Test
-  void aFieldThatWasLeftOutBeforeHoldsUpNoLaterLeaderOfACutOffSite() throws Exception {
-    FutureTask<Void> turn = awaitCoordinators("known");
-    hearsCoordinators = true;
-    turn.get();
-
-    hearsCoordinators = false;
-    read("known", 1, n -> WITH_CHANNEL);
-    assertThat(saved).containsExactly(0L, 0L);
-  }
-
-  @Test
-  void aLongCutCostsOnlyTheNewFieldAndThatIsTold() throws Exception {
-    FutureTask<Void> turn = awaitCoordinators("long");
-    recordsLeft = 2;
-    passedMs = 31 * 60_000;
+  void aFieldThatWasLeftOutAndProvesToBeAColumnIsALoss() throws Exception {
+    broker.create("column");
+    try (var producer = broker.producer()) {
+      producer.send(new ProducerRecord<>("column", 0, null, WITH_CHANNEL)).get();
+    }
+    FutureTask<Void> turn = inBackground("column", 2);
     TestCluster.await(() -> !saved.isEmpty());
     assertThat(losses).isEmpty();
 
     stream = Script.parseStream("CREATE STREAM calls (n INT, channel INT NULL)");
-    write("long", 1, 2);
+    write("column", 1, 2);
     turn.get();
     assertThat(losses).singleElement().asString().contains("without their values for channel");
-  }
-
-  private FutureTask<Void> awaitCoordinators(String topic) throws Exception {
-    broker.create(topic);
-    try (var producer = broker.producer()) {
-      producer.send(new ProducerRecord<>(topic, 0, null, WITH_CHANNEL)).get();
-    }
-    hearsCoordinators = false;
-    FutureTask<Void> turn = inBackground(topic, 1);
-    TestCluster.await(() -> obstacle.contains("new field"));
-    return turn;
   }
 }

@@ -47,15 +47,6 @@ public final class KafkaSource implements Connector {
   private static final Map<String, Object> CONSUMER =
       Map.of("max.poll.records", 16, "metadata.max.age.ms", CHECKPOINT_MS);
 
-  /** Asks the coordinators whether the site has heard of every change of its streams. */
-  public interface CatalogCheck {
-    /**
-     * Whether they are known to have had no catalog after this version at this reading of the
-     * monotonic clock. It does not block, so after a no it must be called again.
-     */
-    boolean confirms(long catalogVersion, long monotonicMs);
-  }
-
   private record Offer(
       PartitionBacklog backlog, PartitionBatch batch, CompletableFuture<Receipt> receipt) {}
 
@@ -69,13 +60,12 @@ public final class KafkaSource implements Connector {
       KafkaSettings kafka,
       KafkaSettings.Source source,
       SiteApi site,
-      Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks,
-      CatalogCheck coordinators) {
+      Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks) {
     this.kafka = kafka;
     this.source = source;
     this.site = site;
     this.savedBookmarks = savedBookmarks;
-    this.extraFields = new ExtraFields(source, name(), site, coordinators);
+    this.extraFields = new ExtraFields(source);
   }
 
   @Override
@@ -108,7 +98,6 @@ public final class KafkaSource implements Connector {
           new PartitionStarts(
               clients, source.topic(), assignment, site.clusterMs(site.monotonicMs()));
       Map<String, Long> saved = savedBookmarks.get().get();
-      extraFields.load(saved);
       boolean isLevel12 = site.level().allows(FeatureLevel.V12);
       Map<TopicPartition, PartitionBacklog> backlogs =
           starts.seek(new TopicBookmarks(source.topic(), saved, isLevel12), diverged);
@@ -207,11 +196,10 @@ public final class KafkaSource implements Connector {
   private boolean save(
       KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
-    long fetchedMs = site.monotonicMs();
     extraFields.reportLosses(intake().stream(), assignment);
     writeDeadLetters(clients, backlogs.values(), assignment);
     do {
-      if (!settle(offer(backlogs.values(), fetchedMs, assignment), assignment)) {
+      if (!settle(offer(backlogs.values()), assignment)) {
         return false;
       }
       writeDeadLetters(clients, backlogs.values(), assignment);
@@ -235,8 +223,7 @@ public final class KafkaSource implements Connector {
   }
 
   /** Offers the site the next batch of each partition, as far as that takes little memory. */
-  private List<Offer> offer(
-      Collection<PartitionBacklog> backlogs, long fetchedMs, Assignment assignment)
+  private List<Offer> offer(Collection<PartitionBacklog> backlogs)
       throws IOException, ExecutionException, InterruptedException {
     long catalogVersion = site.catalogVersion();
     Intake intake = intake();
@@ -252,11 +239,8 @@ public final class KafkaSource implements Connector {
       if ((hasNewField || !batch.deadLetters().isEmpty()) && !site.isLatest(catalogVersion).get()) {
         throw new IOException("this member has only just learned of a change of streams or rules");
       }
-      if (hasNewField && !extraFields.admit(batch, intake.stream(), catalogVersion, fetchedMs)) {
-        assignment.waitsFor(
-            "records have a new field, and no coordinator says whether the stream has gained it");
-        Thread.sleep(POLL_MS);
-        break;
+      if (hasNewField) {
+        batch.leftOut().forEach(extraFields::note);
       }
       Batch events = new Batch(intake.stream(), null, backlog.move(batch), 0, batch.events());
       offers.add(

@@ -14,20 +14,20 @@ import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.core5.http.ClassicHttpResponse;
+import org.apache.hc.core5.http.ContentLengthStrategy;
 import org.apache.hc.core5.http.ContentType;
+import org.apache.hc.core5.http.Header;
+import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import org.apache.hc.core5.http.config.Http1Config;
-import org.apache.hc.core5.http.io.entity.EntityUtils;
 import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.io.Closer;
 import org.apache.hc.core5.net.URIAuthority;
 
 /** Posts CloudEvents to one receiver, and tells the status of each answer. */
 final class WebhookClient {
   private static final ContentType CLOUD_EVENT =
       ContentType.create("application/cloudevents+json", StandardCharsets.UTF_8);
-
-  /** An answer's body is read only so that its connection can be used again. */
-  private static final long BODY_MS = 100;
 
   /** By default an endless head would fill the heap. */
   private static final Http1Config HEAD_LIMITS =
@@ -41,7 +41,10 @@ final class WebhookClient {
               PoolingHttpClientConnectionManagerBuilder.create()
                   .useSystemProperties()
                   .setConnectionFactory(
-                      ManagedHttpClientConnectionFactory.builder().http1Config(HEAD_LIMITS).build())
+                      ManagedHttpClientConnectionFactory.builder()
+                          .http1Config(HEAD_LIMITS)
+                          .incomingContentLengthStrategy(WebhookClient::bodyLength)
+                          .build())
                   .build())
           .setDefaultRequestConfig(RequestConfig.custom().setAuthenticationEnabled(false).build())
           .disableAutomaticRetries()
@@ -79,19 +82,20 @@ final class WebhookClient {
     } finally {
       deadline.complete(false);
     }
-    discardBody(request, answer);
+    // A body is never read, so its connection is closed. One without a body is kept.
+    request.cancel();
+    Closer.closeQuietly(answer);
     return answer.getCode();
   }
 
-  private static void discardBody(HttpPost request, ClassicHttpResponse answer) {
-    CompletableFuture<Boolean> deadline = cancelAfter(request, BODY_MS);
-    try (answer) {
-      EntityUtils.consume(answer.getEntity());
-    } catch (IOException ignored) {
-      // The status counts, however the body ends.
-    } finally {
-      deadline.complete(false);
-    }
+  /** The client's own strategy would throw on odd framing, before it tells the status. */
+  private static long bodyLength(HttpMessage answer) {
+    Header[] lengths = answer.getHeaders("Content-Length");
+    boolean isEmpty =
+        lengths.length == 1
+            && "0".equals(lengths[0].getValue())
+            && !answer.containsHeader("Transfer-Encoding");
+    return isEmpty ? 0 : ContentLengthStrategy.UNDEFINED;
   }
 
   /** Closes the request's connection, unless the result is completed with false before that. */

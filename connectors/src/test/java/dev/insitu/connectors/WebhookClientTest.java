@@ -43,6 +43,10 @@ class WebhookClientTest {
     "HTTP/1.1 200 OK|Content-Length: 2||{}, false",
     "HTTP/1.1 200 OK|Content-Length: 9||{}, false",
     "HTTP/1.1 200 OK||, false",
+    "HTTP/1.1 200 OK|Content-Length: 1||okay, false",
+    "HTTP/1.1 200 OK|Content-Length: 2|Content-Length: 2||ok, false",
+    "HTTP/1.1 200 OK|Transfer-Encoding: identity|Content-Length: 2||ok, false",
+    "HTTP/1.1 200 OK|Transfer-Encoding: chunked|Transfer-Encoding: chunked||0||, false",
     "HTTP/1.1 100 Continue||HTTP/1.1 202|Content-Length: 0||, false",
     "HTTP/1.0 200 OK|Content-Length: 0||, true",
     "HTTP/1.1 200 OK|Content-Length: 0||, true"
