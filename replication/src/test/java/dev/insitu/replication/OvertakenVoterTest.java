@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.replication.disk.LogFolder;
 import dev.insitu.replication.disk.LogPosition;
 import dev.insitu.replication.disk.LogStore;
+import dev.insitu.replication.disk.MemoryMark;
 import dev.insitu.replication.election.VoteGate;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -183,6 +184,9 @@ class OvertakenVoterTest {
         Files.write(file, Files.readAllBytes(copy));
       }
     }
+    // As in a new container. Otherwise this voter would notice the rollback, and wait for the
+    // third.
+    Files.deleteIfExists(MemoryMark.fileOf(new LogFolder(root.resolve(name))));
     Path mark = files.resolve("mark");
     ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(mark));
     await(
