@@ -279,6 +279,153 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Late turns of the shards made each other later](late-turns-grow.md)
 - [Long rounds of the shards, in a storm with changes of rules](long-rounds-in-a-storm.md)
 
+**Access**
+- [A new site's tokens could not be revoked](added-sites-tokens.md)
+- [With an intermediate authority, a loss of the log revived a revoked token](chained-certificates.md)
+- [Two revocations at once left no administrator](crossing-revocations.md)
+- [An expired HTTPS certificate replaced a good one](expired-https-certificate.md)
+- [One expired token locked out all sign-ins](expired-token-locks-out-others.md)
+- [A paused coordinator undid later changes of lists and tokens](held-up-change-of-a-list-or-token.md)
+- [A renewal without an ID token ended a sign-in](renewal-without-an-id-token.md)
+- [A revoked token worked for a moment after a start](revoked-token-after-a-start.md)
+
+**Backups and restores**
+- [A backup could lack its own audit record](backup-lacked-its-audit-record.md)
+- [A restore closed an alert that nobody had seen](restore-closed-an-unseen-alert.md)
+- [A comment made a restore drop a verdict](restore-dropped-a-verdict.md)
+- [A restore gave a lasting list entry its old expiry](restore-gave-back-an-expiry.md)
+- [A restore left out a shadow](restore-left-out-a-shadow.md)
+- [A restore left a key two open cases](restore-left-two-open-cases.md)
+- [A restore made retention delete the newest alerts](restore-made-retention-delete-new-alerts.md)
+- [A restore put a revision before its alert](restore-put-a-revision-first.md)
+- [A restore skipped a list that nobody had changed](restore-skips-an-unchanged-list.md)
+- [An older verdict took the alert of a later one](restore-stripped-a-later-verdict.md)
+- [A restored alert was never revised](restored-alert-was-never-revised.md)
+- [A restored alert's rise was wrong](restored-alerts-rise.md)
+- [A second restore dropped alerts](second-restore-dropped-alerts.md)
+
+**Connectors**
+- [A broker that spoke TLS ended the nodes that did not](broker-with-tls-ended-nodes.md)
+- [A short fault of the temporary folder stopped a source for good](codec-that-failed-once.md)
+- [Connectors created the topics that they lacked](connectors-created-topics.md)
+- [The copy of alerts stopped for good without its position](copy-without-its-position.md)
+- [A leader without connectors stopped them under a green status](leader-without-connectors.md)
+- [A mirror was saved twice, and a restored Kafka stopped its source](mirrors-and-restored-kafka.md)
+- [A cut-off site dropped a new column of Kafka's records in silence](new-column-at-a-cut-off-site.md)
+- [A new partition that was out of reach showed no lag](new-partition-out-of-reach.md)
+- [A connector never asked for its OAuth token](oauth-never-asked.md)
+- [Records that began with `schema` or `payload` were dead letters](record-that-begins-like-an-envelope.md)
+- [A return from a standby Kafka saved all records again](return-to-the-first-kafka.md)
+- [Kafka deleted unread records, and nobody was told](unread-records-deleted-in-silence.md)
+- [Odd but successful answers held up a webhook](webhook-and-odd-answers.md)
+- [A webhook's progress and losses were told wrongly](webhook-progress-and-losses.md)
+
+**Detection, storage and answers**
+- [An alerted absence was called `pending`](alerted-absence-called-pending.md)
+- [Two alerts that only waiting could change](alerts-that-cannot-wait.md)
+- [Investigations and backtests forgot a removed site](answers-without-a-removed-site.md)
+- [A restarted member dropped an archive that the others kept](archive-dropped-by-one-member.md)
+- [An archived event counted twice](archived-event-counted-twice.md)
+- [An argument lost its at sign](argument-with-an-at-sign.md)
+- [A backtest of a wide stream killed coordinators](backtest-of-a-wide-stream.md)
+- [A backtest rounded a long decimal](backtest-rounded-a-decimal.md)
+- [A coordinator that is only busy loses its role](busy-coordinator-loses-its-role.md)
+- [Ceilings from a rule that had ended](ceilings-from-an-ended-rule.md)
+- [A checkpoint of the alert store lacked its latest writes](checkpoint-lacks-latest-writes.md)
+- [A site that took closed beats back](closed-beat-taken-back.md)
+- [A new column changed a saved rule](column-named-null.md)
+- [A deaf gateway named its only site](deaf-gateway-names-its-site.md)
+- [A decimal key was refused under its column's name](decimal-key-had-another-name.md)
+- [The empty key could not be investigated](empty-key-was-refused.md)
+- [Equal events counted twice](events-known-by-their-numbers.md)
+- [An export to a full disk exited with 0](export-to-a-full-disk.md)
+- [A rule of hours lost its events to its neighbour](first-filling-beside-a-longer-rule.md)
+- [Harmless edits made a `FROM NOW` rule count anew](from-now-counts-anew.md)
+- [A takeover during a long lag logged a needless gap](gap-after-a-forgotten-open-beat.md)
+- [A lag that had just begun logged a needless gap](gap-for-a-fresh-lag.md)
+- [A gap that began decades ago](gap-from-decades-ago.md)
+- [A page of the pending list had a hole](hole-in-a-pending-page.md)
+- [A new owner's search for due windows was a beat short](inherited-windows-a-beat-short.md)
+- [An old alert was called `clear`](investigation-of-an-expired-window.md)
+- [A key's filter gave another key's alerts](key-filter-gave-another-key.md)
+- [An alert left a site out for an earlier absence](left-out-for-an-earlier-absence.md)
+- [A costly key's alerts were lost with the log's leader](lost-proposal-of-a-costly-key.md)
+- [An investigation invented a match](match-from-another-archive.md)
+- [A site left missing values out of its events](missing-value-was-left-out.md)
+- [Nested CASE hung the parser](nested-case.md)
+- [A member trimmed a new log where it had trimmed the old one](new-log-trimmed-at-an-old-index.md)
+- [A token with a null claim got no answer, or was accepted](null-claims.md)
+- [A new column appeared in old alerts](old-alerts-gain-a-column.md)
+- [A list that came back from the sites lost the expiries from before an upgrade](recovery-drops-old-expiries.md)
+- [A returning site made a `FROM NOW` rule count anew](recovery-makes-a-rule-count-anew.md)
+- [Batches with a revoked token raised no alarm](refused-batches-without-an-alarm.md)
+- [A renewed HTTPS certificate was never taken up](renewal-with-a-traditional-key.md)
+- [`replace` locked out the new machine, and left the old one in](replace-after-a-recent-renewal.md)
+- [A rollback in place that no other node had seen went unnoticed](rollback-in-place.md)
+- [One flipped bit in an archive lost matches, or took a site down](rotten-archive.md)
+- [A `FROM NOW` rule that was put again on emptied coordinators counted anew](rule-put-again-after-a-loss-counts-anew.md)
+- [A long rule that named a removed site could not be changed](rule-that-names-a-removed-site.md)
+- [False alerts under `SETTLE` after a loss or a removal](settle-with-lost-events.md)
+- [A settling match of an ended rule got no alert and no gap](settling-match-of-an-ended-rule.md)
+- [The shadows' log used its offsets again after a loss](shadow-offsets-after-a-loss.md)
+- [A revision was made from a stale background result](stale-background-finding.md)
+- [A busy key's totals lacked late events](stale-totals-of-a-busy-key.md)
+- [A stream could be too wide for the alert log](stream-too-wide-for-the-log.md)
+- [Python 3.13 refused every node](strict-tls-clients.md)
+- [Two backtests of a large sum killed a coordinator](tables-of-clients-evaluations.md)
+- [A test of deadlines failed by chance](tests-failed-by-chance.md)
+- [Two commands at once ended a sign-in](two-commands-renew-at-once.md)
+- [An unused offset gave another key's alert](unused-offset-gave-another-alert.md)
+- [A user in 180 groups could not sign in](user-in-many-groups.md)
+
+**Lists and other changes**
+- [The audit trail showed changes that the log had ignored](audit-of-an-ignored-change.md)
+- [A rule that was put after a loss raised the feature level](change-after-a-loss-raises-the-level.md)
+- [Emptied coordinators confirmed changes before they knew of their loss](changes-before-any-site-has-answered.md)
+- [An old expiry removed an entry of a new file](expiry-during-an-upload.md)
+- [`lists put` from a pipe emptied the list](list-from-a-pipe.md)
+- [A line with a comment or a second column loaded, and never matched](list-lines-with-comments.md)
+- [A list that the coordinators had lost never came back](lost-list-never-returns.md)
+- [A site was named while it received a list](probes-behind-a-list.md)
+- [A repeat put a case's key back on a list](repeated-add-to-list.md)
+- [A second change set broke up the first](second-change-set.md)
+- [A site gave a list's old entries as its new version](site-mixed-a-lists-versions.md)
+- [A long upload overwrote the changes that were confirmed meanwhile](upload-over-later-changes.md)
+
+**The console**
+- [A match under LOWER had no alerts](console-computed-key.md)
+- [A dimmed row acted on another list](console-dimmed-row.md)
+- [Adding an entry again dropped its reason](console-entry-added-again.md)
+- [One draft erased another](console-erased-draft.md)
+- [An investigation looked under the wrong column](console-first-key-only.md)
+- [One key's window was used for the next](console-inherited-window.md)
+- [A lost answer doubled a comment](console-lost-answer.md)
+- [A change's outcome was lost when its user moved on](console-lost-outcome.md)
+- [Old state passed for the present](console-old-state.md)
+- [A pasted key was called clear](console-pasted-key.md)
+- [A promotion replaced a colleague's rule](console-polled-tag.md)
+- [A search disagreed with its form](console-search-form.md)
+- [Slips of the hand lost work](console-slips.md)
+- [A link with a token did nothing in an open tab](console-token-in-open-tab.md)
+- [A verdict covered an alert that nobody saw](console-unseen-alert.md)
+
+**Users' files**
+- [A copy of a followed file was saved again](copy-of-a-followed-file.md)
+- [An export with a new title was saved again](export-with-a-new-title.md)
+- [A file that was sent again had its rows doubled](file-sent-again.md)
+- [`send` dropped files that differed only in a left-out column](files-that-differ-in-a-left-out-column.md)
+- [Gzip files of several members lost or cut rows](gzip-members.md)
+- [A zone's name was misread](names-of-zones.md)
+- [A cut-off site refused all JSON lines after a new column](new-column-and-a-cut-off-sender.md)
+- [A followed file lost the values of a new column](new-column-in-a-followed-file.md)
+- [One file's name stopped the sender](odd-file-names.md)
+- [Pipes were read twice](pipes-that-were-read-twice.md)
+- [The hour after the clocks went back was set aside](repeated-hour-in-a-followed-file.md)
+- [Saved rows were also set aside as too old](saved-and-set-aside.md)
+- [A second header swapped columns](second-header.md)
+- [A whole number with an exponent was refused](whole-numbers-with-an-exponent.md)
+- [Zero bytes held up a followed file](zeros-in-a-followed-file.md)
+
 **Still wholly open**
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
 - [Alerts that are right, but late](late-alerts.md)
