@@ -8,10 +8,10 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
-import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
