@@ -255,8 +255,9 @@ class ListsTest {
     for (LocalNode node : coordinators) {
       cluster.processes().start(node.name());
     }
-    // It is asked for at once, and must wait until the list is back.
-    cluster.run("lists", "add", "trusted", "friend");
+    // It is asked for at once, and must not be confirmed until the list is back. Starting the
+    // nodes can take longer than one run of the command waits.
+    TestCluster.await(() -> cluster.attempt("lists", "add", "trusted", "friend").exitCode() == 0);
     call("s0", "restored", "+8");
     call("s1", "restored", "+8");
     TestCluster.await(() -> alertedKeys().contains("restored"));
