@@ -217,6 +217,13 @@ class TwoLogsTest {
   void aMemberThatGivesWayDoesNotTrimTheNewLogWhereItTrimmedTheOld() throws Exception {
     try (Group group = new Group(root, 3)) {
       group.startAll();
+      group.assertAllHold(group.writeSeries("m0", "early", 1, 100));
+      group.stopAll();
+      for (String name : group.names) {
+        group.copyDisk(name, name + ".copy");
+        group.wipeDisk(name);
+      }
+      group.startAll();
       group.writeSeries("m0", "old", 40, 100);
       long oldTrim = group.write("m0", "kept");
       group.assertAllHold(List.of("kept"));
@@ -226,15 +233,14 @@ class TwoLogsTest {
       for (String name : group.except("m2")) {
         group.stop(name);
         group.wipeDisk(name);
+        group.copyDisk(name + ".copy", name);
       }
       group.start("m0");
       group.start("m1");
-      await(
-          "a new log",
-          () -> {
-            group.except("m2").forEach(name -> group.log(name).forceVote());
-            return group.log("m0").isCaughtUp() && group.log("m1").isCaughtUp();
-          });
+      for (String name : group.except("m2")) {
+        await("the forced vote", () -> group.log(name).forceVote() || group.log(name).isCaughtUp());
+      }
+      group.awaitCaughtUp(group.except("m2"));
       group.setLinks("m2", Relay.State.OPEN);
       await("m2 to give way", () -> group.tape("m2").resets.get() > 0);
       long newTrim = group.write("m0", "first");
