@@ -1,11 +1,30 @@
-# A coordinator that is only busy loses its role
+# A node that was only busy lost its roles
 
-**This bug is open.**
+**Found by** `IdentityTest`, on a busy machine. With no fault, the active location changed three times in 21 s. In another run an append failed with "Leader stepped down", and an alert took 8.5 s.
 
-**Found by** `IdentityTest`, on a busy machine. With no fault, the active location changed three times in 21 s, and alerts took up to 3.4 s.
+## Causes
+- **Elections fed on themselves.** A follower stood after 450 ms of silence, even if it had stood still itself. An election among busy members takes longer than that, so the next began before it had ended. The leader "stepped down" because it met those terms.
+- **Only repeated stalls earned a coordinator slack,** and only while they took a tenth of its time. Traces of real nodes show stalls of 300 to 500 ms that are many seconds apart, and shorter ones before them.
+- **A voter gave up its shards when its disk had stalled for 500 ms.** On a shared disk all three did so at once, although no successor could have committed either.
 
-**A cause.** Heartbeats have their own thread, but that too must wait for a core. Others take a coordinator for dead after 400 ms of silence. `PauseMonitor` lengthens that only after repeated stalls, and the extra time fades by 100 ms a second. So the first stall of a burst has no allowance: in the simulator, one of about 380 ms moved the role.
+## Fix
+`Slack` now also counts a single stall of over 100 ms, as a warning. The members of both logs use it too (`Patience`), for their own stalls and for their leader's silences. [Timing](../docs/timing.md#pauses) has the figures.
 
-**The alert log's leader loses its role too,** which no test shows, as the simulator only models that election. In one run of `IdentityTest` on two cores, the active location stayed, but an append failed with "Leader stepped down". An election followed, and an alert took 8.5 s. We did not trace why the leader stepped down. A second such run had late alerts, although no coordinator logged a change of roles.
+A voter whose disk stalls now gives way only once committed entries have waited for it for 1 s, or after 5 s. Its own alerts do not wait meanwhile, as the two other disks commit them.
 
-**Test.** `StallTest.aCoordinatorThatIsOnlyBusyKeepsItsRoleFromTheFirstStall` is expected to fail. Its stalls last up to 600 ms. With up to 200 ms, the role stays and every alert is on time (`shortWaitsForACoreMoveNoRoleAndDelayNoAlert`).
+We ran three sites and three coordinators on two cores, beside three programs that spin, with two or three matches a second and no fault. Each row is one run.
+
+| build | the programs spin | alerts | median | slowest | elections called |
+| --- | --- | --- | --- | --- | --- |
+| before | all for 60 s | 19 | 14 s | 29 s | over 50 in the first 25 s |
+| a first form of the fix | for 120, 90 and 60 s | 162 | 1.4 s | 9 s | 3 |
+
+## Tests
+`StallTest`, `PauseMonitorTest`, `PatienceTest`, and `SlowDiskTest.distantMembersStayInServiceWhileAllTheirDisksStallForUnderASecond`.
+
+## Cost
+For up to a minute after a stall, a real failure is noticed up to 400 ms later. A starved log replaces a dead leader after up to 2.3 s. The readers of a coordinator whose disk hangs wait half a second longer for its 503.
+
+## What is left
+A first stall of over 300 to 400 ms, with no shorter one in the minute before, still moves the role (`StallTest.soDoesOneWhoseVeryFirstStallIsLong`, which is expected to fail).
+No timeout can mend that. Until it ends, such a stall is the same as a pause that lasts, whose alert takes 1,753 ms in `SlackTest`. To sit out 600 ms would add 300.

@@ -9,14 +9,12 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 
 /**
@@ -45,7 +43,6 @@ final class Appends {
   private final Set<Forwarded> forwarded = ConcurrentHashMap.newKeySet();
   private final List<Append> waiting = new ArrayList<>();
   private final AtomicInteger uncommitted = new AtomicInteger();
-  private final AtomicLong committed = new AtomicLong();
   private long inFlightBytes;
   private boolean closed;
 
@@ -96,7 +93,6 @@ final class Appends {
         .propose(entry, term)
         .whenComplete(
             (result, failure) -> {
-              committed.addAndGet(failure == null ? 1 : 0);
               if (uncommitted.decrementAndGet() == 0 && awaited && failure == null) {
                 leader.announceCommit();
               }
@@ -134,11 +130,6 @@ final class Appends {
       }
     }
     takeWaiting().forEach(this::route);
-  }
-
-  /** While entries that this member has taken as the leader wait, how many it has applied. */
-  OptionalLong progress() {
-    return uncommitted.get() == 0 ? OptionalLong.empty() : OptionalLong.of(committed.get());
   }
 
   synchronized boolean hasWaiting() {

@@ -148,8 +148,9 @@ final class Member {
       throw new IOException(fault.get());
     }
     updateIdentity();
+    OptionalLong commits = raft.map(RaftNode::progress).orElse(OptionalLong.empty());
     monitor
-        .tick(raft.map(RaftNode::role).orElse(Role.NOT_STARTED), appends.progress(), pausedMs)
+        .tick(raft.map(RaftNode::role).orElse(Role.NOT_STARTED), commits, pausedMs)
         .ifPresent(term -> raft.orElseThrow().stand(term));
     givesWay =
         monitor.identities.mustGiveWay(raft.isPresent())

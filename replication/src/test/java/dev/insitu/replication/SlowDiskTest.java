@@ -53,6 +53,31 @@ class SlowDiskTest {
   }
 
   @Test
+  void distantMembersStayInServiceWhileAllTheirDisksStallForUnderASecond() throws Exception {
+    try (Group group = new Group(root, 3, LogSettings.Profile.WIDE, 0)) {
+      group.startAll();
+      String leader = group.leader();
+      group.assertAllHold(group.writeSeries(leader, "first", 1, 100));
+
+      Uptime stall = new Uptime();
+      synchronized (group.disk("m0")) {
+        synchronized (group.disk("m1")) {
+          synchronized (group.disk("m2")) {
+            group.log(leader).append(bytes("waits"));
+            // A look counts only if it has ended in time, however slow this thread is.
+            for (boolean serve = true; stall.nowMs() < 950; ) {
+              assertThat(serve).as("all are in service").isTrue();
+              Thread.sleep(20);
+              serve = group.names.stream().allMatch(name -> group.log(name).failure().isEmpty());
+            }
+          }
+        }
+      }
+      group.assertAllHold(group.writeSeries(leader, "afterwards", 1, 100));
+    }
+  }
+
+  @Test
   void aMemberThatForgotWhatTheLeaderHasYetToWriteElectsNobodyWithoutIt() throws Exception {
     try (Group group = new Group(root, 3, LogSettings.Profile.WIDE, 0)) {
       group.startAll();

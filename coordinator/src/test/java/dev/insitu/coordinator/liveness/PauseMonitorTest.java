@@ -25,23 +25,26 @@ class PauseMonitorTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {300, 5_000, 3_600_000, -3_600_000})
-  void onePauseOrStepOfTheClockEarnsNoSlackAndTimesNobodyOut(long pauseMs) {
+  @ValueSource(longs = {700, 5_000, 3_600_000, -3_600_000})
+  void oneLongPauseOrStepOfTheClockEarnsNoSlackAndTimesNobodyOut(long pauseMs) {
     runSmoothly(1_000);
     assertThat(monitor.awakeMs()).isEqualTo(1_000);
     boolean takenForDead = pause(pauseMs);
-    assertThat(takenForDead).isEqualTo(pauseMs >= 5_000);
+    assertThat(takenForDead).isEqualTo(pauseMs > 0);
     assertThat(monitor.slackMs()).isZero();
     assertThat(monitor.awakeMs()).isBetween(1_000L, 1_000 + Timeouts.HEARTBEAT_INTERVAL_MS);
   }
 
   @Test
-  void pausesThatAreFarApartEarnNoSlack() {
+  void shortPausesThatAreFarApartEarnEnoughForTheNextAndNoMore() {
     for (int i = 0; i < 20; i++) {
-      pause(500);
-      assertThat(monitor.slackMs()).isZero();
-      runSmoothly(5_000);
+      assertThat(pause(500)).isFalse();
+      assertThat(monitor.slackMs()).isEqualTo(400);
+      runSmoothly(25_000);
+      assertThat(monitor.slackMs()).isEqualTo(400);
     }
+    runSmoothly(35_000);
+    assertThat(monitor.slackMs()).isZero();
   }
 
   @Test
@@ -61,6 +64,8 @@ class PauseMonitorTest {
     assertThat(monitor.slackMs()).isEqualTo(4_000);
     runSmoothly(20_000);
     assertThat(monitor.slackMs()).isEqualTo(2_000);
+    runSmoothly(20_000);
+    assertThat(monitor.slackMs()).isLessThanOrEqualTo(400);
     runSmoothly(20_000);
     assertThat(monitor.slackMs()).isZero();
   }

@@ -30,8 +30,11 @@ public final class ElectionMonitor {
   /** So seldom will do while {@link #isCalm}. */
   public static final long CALM_TICK_MS = 100;
 
-  /** For so long a leader keeps in memory what its disk has yet to take. */
+  /** For so long a coordinator keeps in memory what its disk has yet to take. */
   private static final long SPARE_DISK_LIMIT_MS = 5_000;
+
+  /** For so long that disk may keep committed entries from the coordinator's readers. */
+  private static final long HELD_ENTRIES_LIMIT_MS = 1_000;
 
   private static final Logger LOG = LoggerFactory.getLogger(ElectionMonitor.class);
 
@@ -54,10 +57,11 @@ public final class ElectionMonitor {
   private final Supplier<OptionalLong> replicaProgress;
   private final StallDetector disk;
   private final StallDetector spareDisk = new StallDetector(SPARE_DISK_LIMIT_MS);
-  private final StallDetector entries;
+  private final StallDetector entries = new StallDetector(HELD_ENTRIES_LIMIT_MS);
   private final StallDetector replica = new StallDetector(LogSettings.Profile.LOCAL.stallLimitMs);
   private final StatusPoll poll;
   private final Succession succession;
+  private final Patience patience;
   private final Uptime clock = new Uptime();
   private volatile Contact contact = new Contact("", 0, -ELECTION_TIMEOUT_MS);
   private volatile LogPosition lastSent = LogPosition.NONE;
@@ -79,10 +83,10 @@ public final class ElectionMonitor {
     this.gate = gate;
     this.replicaProgress = replicaProgress;
     this.disk = new StallDetector(settings.profile().stallLimitMs);
-    this.entries = new StallDetector(settings.profile().stallLimitMs);
     this.restores = new RestoreDetector(settings.majority(), store.isIntact(), store.last());
     this.identities = new IdentityCheck(settings, store, () -> status(false), clock::nowMs);
     this.poll = new StatusPoll(settings.others(), clock);
+    this.patience = new Patience(settings.profile().suspectAfterMs);
     this.succession =
         new Succession(settings.self(), settings.majority(), settings.profile().suspectAfterMs);
   }
@@ -90,16 +94,21 @@ public final class ElectionMonitor {
   /**
    * Returns the term to leave behind, if this member should call an election now.
    *
-   * @param commits rises as a leader's entries are applied, and is empty while none waits
+   * @param commits how far the replica has been given the committed entries, if some are left
    */
   public OptionalLong tick(Role current, OptionalLong commits, long pausedMs) {
     role = current;
     watchForStalls(commits, pausedMs);
     long nowMs = clock.nowMs();
+    patience.onTick(pausedMs, quietSinceMs, nowMs);
     if (current == Role.LEADER) {
       heardLeader(settings.self(), store.term());
     }
-    if (current != Role.NOT_STARTED && nowMs - quietSinceMs < settings.profile().suspectAfterMs) {
+    long extraMs = patience.extraMs();
+    // Questions are more work for busy members, but the answers must be in before a timeout.
+    long suspectAfterMs =
+        settings.profile().suspectAfterMs + Math.min(extraMs, ELECTION_TIMEOUT_MS / 3);
+    if (current != Role.NOT_STARTED && nowMs - quietSinceMs < suspectAfterMs) {
       return OptionalLong.empty();
     }
     if (nowMs >= nextPollAtMs) {
@@ -124,7 +133,8 @@ public final class ElectionMonitor {
     }
     boolean awaiting =
         poll.awaitedSince(sinceMs).stream().anyMatch(name -> !name.equals(contact.leader()));
-    if (!succession.shouldStand(status(false), answers, awaiting)) {
+    if (!succession.shouldStand(status(false), answers, awaiting)
+        || nowMs - quietSinceMs < Succession.STAND_AFTER_MS + extraMs) {
       return OptionalLong.empty();
     }
     long term = answers.values().stream().mapToLong(MemberStatus::term).reduce(0, Math::max);
@@ -156,12 +166,13 @@ public final class ElectionMonitor {
     OptionalLong writes = store.progress();
     boolean isSlow = disk.look(writes, pausedMs);
     boolean hangs = spareDisk.look(writes, pausedMs);
-    boolean holdsUp = entries.look(commits, pausedMs);
-    // The followers' disks make a majority. A coordinator that gave way would cause a takeover.
-    boolean isSpare =
-        settings.profile() == LogSettings.Profile.WIDE && role == Role.LEADER && !holdsUp && !hangs;
+    OptionalLong applied = replicaProgress.get();
+    boolean holdsUp = entries.look(applied.isPresent() ? applied : commits, pausedMs);
+    // The others' disks make a majority, or else no successor could commit either. A coordinator
+    // that gave way would cause a takeover.
+    boolean isSpare = settings.profile() == LogSettings.Profile.WIDE && !holdsUp && !hangs;
     diskStalled = isSlow && (diskStalled || !isSpare);
-    boolean replicaStalled = replica.look(replicaProgress.get(), pausedMs);
+    boolean replicaStalled = replica.look(applied, pausedMs);
     if ((diskStalled || replicaStalled) && !stalled) {
       LOG.warn(
           "{}: the {} has stalled, and this member is out of service meanwhile",
@@ -211,8 +222,18 @@ public final class ElectionMonitor {
   }
 
   public void heardLeader(String leader, long term) {
-    contact = new Contact(leader, term, clock.nowMs());
-    quietSinceMs = contact.atMs();
+    Contact last = contact;
+    long nowMs = clock.nowMs();
+    contact = new Contact(leader, term, nowMs);
+    if (last.term() == term && last.leader().equals(leader)) {
+      patience.onLeaderBack(nowMs - last.atMs());
+    }
+    endSilence(nowMs);
+  }
+
+  private void endSilence(long nowMs) {
+    quietSinceMs = nowMs;
+    patience.onSilenceEnded();
   }
 
   /**
@@ -225,7 +246,7 @@ public final class ElectionMonitor {
 
   /** This member has given its vote, and the election gets time to finish. */
   public void voted() {
-    quietSinceMs = clock.nowMs();
+    endSilence(clock.nowMs());
   }
 
   /** The leader of the current term, if it was heard lately. */

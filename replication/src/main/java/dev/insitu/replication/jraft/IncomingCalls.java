@@ -43,6 +43,7 @@ final class IncomingCalls {
   private final Executor workers;
   private final Supplier<LogPosition> applied;
   private volatile boolean diverged;
+  private volatile long committedIndex;
   private final AtomicBoolean servedSnapshot = new AtomicBoolean();
 
   /** Entries must reach the library in the order in which they were sent. */
@@ -122,6 +123,7 @@ final class IncomingCalls {
             .skipIn(brief).toBuilder().setServerId(RaftNode.idOf(leader).toString()).build();
     if (request.getTerm() >= store.term()) {
       monitor.heardLeader(leader, request.getTerm());
+      committedIndex = request.getCommittedIndex();
     }
     Message answer = raft.handleAppendEntriesRequest(request, done);
     // The library keeps entries in memory until they are applied, and refuses more at our limit.
@@ -145,6 +147,11 @@ final class IncomingCalls {
     if (diverged) {
       throw new IOException("this member has applied entries that its group has lost");
     }
+  }
+
+  /** As a leader has last told this member. */
+  long committedIndex() {
+    return committedIndex;
   }
 
   boolean hasDiverged() {

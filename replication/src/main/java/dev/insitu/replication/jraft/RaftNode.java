@@ -19,6 +19,7 @@ import dev.insitu.replication.peers.Peers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -154,6 +155,12 @@ public final class RaftNode {
   /** The last entry that was handed to the replica, all of which are committed. */
   public long appliedIndex() {
     return stateMachine.applied().index();
+  }
+
+  /** The same index, while a leader has said that later entries are committed. */
+  public OptionalLong progress() {
+    long applied = appliedIndex();
+    return applied < incoming.committedIndex() ? OptionalLong.of(applied) : OptionalLong.empty();
   }
 
   /** Whether the leader's log lacks entries that were applied here, which Raft can't take back. */

@@ -49,12 +49,40 @@ class StallTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "Only repeated stalls lengthen the timeouts, so the first of a burst looks like a death.",
-      withExceptions = KnownBug.class)
+  void aCoordinatorWhoseStallsGrowKeepsItsRoleAndIsStillReplacedInTime() {
+    stage.pass(10_000);
+    CoordinatorMachine busy = stage.active();
+    Random random = new Random(1);
+    for (int stall = 0; stall < 40; stall++) {
+      busy.pause();
+      watch(200 + (stall == 0 ? 0 : random.nextInt(400)));
+      busy.resume();
+      watch(500 + random.nextInt(25_000));
+    }
+
+    assertThat(judges).containsExactly(busy.name);
+    assertTakeoverIsPrompt();
+  }
+
+  @Test
   void aCoordinatorThatIsOnlyBusyKeepsItsRoleFromTheFirstStall() {
     matchOnABusyMachine(600);
+
+    assertThat(judges).hasSize(1);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "It looks like a death, and the deadline leaves no time to wait for its end.",
+      withExceptions = KnownBug.class)
+  void soDoesOneWhoseVeryFirstStallIsLong() {
+    stage.pass(10_000);
+    CoordinatorMachine busy = stage.active();
+    judges.add(busy.name);
+    busy.pause();
+    watch(600);
+    busy.resume();
+    watch(2_000);
 
     KnownBug.breaks(() -> assertThat(judges).hasSize(1));
   }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.simulator.Ordeal;
-import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 6% have a late
@@ -143,13 +141,8 @@ class OrdealTest {
   }
 
   @Test
-  @ExpectedToFail(value = "It is named for a moment.", withExceptions = KnownBug.class)
   void norIsOneThatANewOwnerMustFirstDialAgain() {
-    var violations = new Ordeal(900_610_000_442L, false, null).run().verdict().violations();
-
-    var untrue = violations.stream().filter(it -> it.kind() != Violation.Kind.LATE).toList();
-    assertThat(untrue).allMatch(it -> it.kind() == Violation.Kind.STATUS);
-    KnownBug.breaks(() -> assertThat(untrue).isEmpty());
+    assertAtWorstLate(900_610_000_442L, false);
   }
 
   @Test
