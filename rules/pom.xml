@@ -51,7 +51,9 @@
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <configuration>
-          <!-- Jazzer logs every class that it instruments. -->
+          <!-- Jazzer instruments every class in its JVM, and lists them all. -->
+          <reuseForks>false</reuseForks>
+          <forkCount>${tests.forks}</forkCount>
           <redirectTestOutputToFile>true</redirectTestOutputToFile>
         </configuration>
       </plugin>
