@@ -26,10 +26,8 @@ def check_changes(history, faults, report):
     for record in verdicts(history):
         rule = history.rules[record["rule"]]
         if rule.like or rule.may_last_until < math.inf:
-            # A window that is dated ahead can be alerted before anybody knows that the version will end.
-            report.hold("V2 a version judges only the windows that end in its span", rule.since <= record["end"]
-                        and (record["type"] == "revision" or min(record["end"], record["as_of"]) < rule.may_last_until),
-                        record["seen"],
+            report.hold("V2 a version judges only the windows that end in its span",
+                        rule.since <= record["end"] < rule.may_last_until, record["seen"],
                         lambda: f"{describe(record)} is outside {rule.since} to {rule.may_last_until}")
 
 

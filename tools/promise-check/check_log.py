@@ -101,8 +101,9 @@ def check_revisions(history, faults, report):
         left_out = [e for e in window_of(history, alert) if e.site in alert["unheard"]
                     and (e.saved_at <= alert["as_of"] or e.acknowledged < back_at.get(e.site, 0))]
         if left_out:
+            owed = left_out + [e for e in window_of(history, alert) if counts_in(alert, e)]
             report.hold("R2 a site that returns with events in the window brings a revision",
-                        revisions and all(counts_in(revisions[-1], event) for event in left_out), alert["seen"],
+                        revisions and all(counts_in(revisions[-1], event) for event in owed), alert["seen"],
                         lambda: f"{describe(alert)} has {len(revisions)} revisions, and left out {left_out[0]}")
 
 

@@ -53,7 +53,8 @@ def check_matches(history, faults, report):
             continue
         seen = alert["seen"]
         sites = set(history.run["sites"]) if rule.waits_for_all_sites else {
-            event.site for event in rule.window(events, completed.end) if event.sent <= seen}
+            event.site for event in rule.window(events, completed.end)
+            if event.sent <= min(seen, completed.moment + ALERT_MS)}
         due = faults.deadline(completed.moment, sites)
         if may_be_late(rule, key):
             report.measure(f"{rule.like or rule.name} alert latency where it may be late, ms", seen - completed.moment)

@@ -4,7 +4,7 @@ from collections import Counter
 
 import numpy as np
 
-from faults import RETURN_MS
+from faults import COORDINATORS, RETURN_MS
 from history import acknowledged_at
 
 ACKNOWLEDGEMENT_P99_MS = 250
@@ -69,8 +69,8 @@ def check_speed(history, faults, report):
             fault["begins"][0] - 1_000 <= batch["due"] <= until for fault, until in harmed)]
         check_latency("S8 acknowledgements take 250 ms at p99", site, calm, report)
         for outage in faults.outages:
-            if outage.place == site:
-                check_latency("S9 a site that is cut off goes on saving", site, [
+            if outage.place in (site, COORDINATORS):
+                check_latency("S9 a site goes on saving without the coordinators", site, [
                     batch for batch in calm if outage.has_begun <= batch["due"] <= outage.may_end], report)
 
 

@@ -65,7 +65,7 @@ class Record:
 
     def __init__(self):
         self.notes, self.saved, self.log = [], {site: [] for site in MEMBERS}, []
-        self.strain = False
+        self.strain, self.faults = False, [CUT]
         early = [self.call("s3", 10_000, "+1", 3, 0.0, 1.0), self.call("s0", 11_000, "+1", 600, 0.9, 0.0),
                  self.call("s1", 12_000, "+1", 600, 1.0, 0.0)]
         self.first = self.verdict("probe_then_pump", early, 0.9, 12_500)
@@ -97,6 +97,20 @@ class Record:
     def alert_too_early(self):
         self.add_rule(58_000)
         self.log.append({**self.burst, "rule": "added", "version": 1, "id": "added"})
+
+    def alert_after_the_end(self):
+        self.add_rule(50_000)
+        self.answer("change", {"effective_at": 57_000}, method="DELETE", attempts=1, rule="added")
+        self.log.append({**self.burst, "rule": "added", "version": 1, "id": "added", "as_of": 56_900})
+
+    def stall_without_coordinators(self):
+        """One slow batch among so many is within the p99 of the whole run."""
+        for time in range(20_000, 30_000, 20):
+            self.call("s0", time, "+8", 30, 0.0, 0.0)
+        self.call("s0", 81_000, "+8", 30, 0.0, 0.0)
+        self.notes[-1]["attempts"][0][2] = 84_000
+        self.faults.append({"label": "all down", "kind": "down", "nodes": COORDINATORS,
+                            "begins": [80_000, 80_000], "ends": [84_000, 84_000]})
 
     def lag(self, **shown):
         """The broad rule is put, raises one alert 9 s late, shows this meanwhile, and catches up."""
@@ -153,7 +167,7 @@ class Record:
                            "members": MEMBERS, "coordinators": COORDINATORS, "voters": COORDINATORS,
                            "strain": self.strain},
                           notes + self.notes)
-        return {promise.split()[0] for promise in check(history, Faults([CUT], history)).broken}
+        return {promise.split()[0] for promise in check(history, Faults(self.faults, history)).broken}
 
 
 DOCTORINGS = [
@@ -166,6 +180,7 @@ DOCTORINGS = [
     ("S6", lambda r: r.answer("newest", {"events": []}, seq=0, saved_at=5)),
     ("S7", lambda r: r.answer("bad", {"first": 7})),
     ("S8", lambda r: r.batch["attempts"][0].__setitem__(2, 11_400)),
+    ("S9", lambda r: r.stall_without_coordinators()),
     ("C1", lambda r: r.batch["answer"].update(saved_at=11_400)),
     ("C4", lambda r: r.batch.update(offset=4_300)),
     ("M1", lambda r: r.log.remove(r.first)),
@@ -188,6 +203,7 @@ DOCTORINGS = [
     ("E3", lambda r: r.revision.update(type="alert", id="other", end=55_001)),
     ("R1", lambda r: r.revision.update(id="other")),
     ("R2", lambda r: r.log.remove(r.revision)),
+    ("R2", lambda r: r.revision.update(unheard=["s0"])),
     ("R3", lambda r: r.log.append(r.revision)),
     ("P1", lambda r: r.rules["rules"][0].update(status="live")),
     ("P2", lambda r: r.key.update(status="clear")),
@@ -200,6 +216,7 @@ DOCTORINGS = [
     ("P10", lambda r: r.list_as_pending(r.held, 58_000)),
     ("V1", lambda r: r.answer("change", {}, method="PUT", attempts=1, status=409)),
     ("V2", lambda r: r.alert_too_early()),
+    ("V2", lambda r: r.alert_after_the_end()),
     ("V1", lambda r: r.add_rule(None)),
     ("M1", lambda r: r.add_rule(50_000)),
     ("V3", lambda r: r.answer("change", {}, method="PUT", attempts=1, prepared=123_000)),
