@@ -122,6 +122,9 @@ public interface CoordinatorApi extends NodeApi {
   /** The oldest offset that retention has left. */
   long firstOffset();
 
+  /** The same for the shadows' log, which has offsets and a retention of its own. */
+  long firstShadowOffset();
+
   /** The offset that the next record will get, as far as this coordinator knows. */
   long nextOffset();
 

@@ -125,6 +125,28 @@ class CoordinatorRoutesTest {
   }
 
   @Test
+  void withoutAnOffsetEachLogIsReadFromItsOwnBeginning() throws IOException {
+    FakeCoordinator trimmed =
+        new FakeCoordinator() {
+          @Override
+          public long firstOffset() {
+            return 393;
+          }
+
+          @Override
+          public long firstShadowOffset() {
+            return 7;
+          }
+        };
+    try (HttpServer other = Api.forCoordinator(TestClient.settings(HttpLimits.DEFAULT), trimmed)) {
+      new TestClient(other).get("/v1/alerts");
+      new TestClient(other).get("/v1/alerts?shadow=true");
+    }
+
+    assertThat(trimmed.readOffsets).containsExactly(393L, 7L);
+  }
+
+  @Test
   void anEventStreamThatCannotGoOnSaysWhy() throws IOException {
     FakeCoordinator trimming =
         new FakeCoordinator() {

@@ -172,6 +172,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
+  public long firstShadowOffset() {
+    return 0;
+  }
+
+  @Override
   public long nextOffset() {
     return log.size();
   }

@@ -339,6 +339,11 @@ final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
+  public long firstShadowOffset() {
+    return logService.state().records().shadows().records().firstOffset();
+  }
+
+  @Override
   public long nextOffset() {
     return logService.state().records().nextOffset();
   }
