@@ -1,17 +1,11 @@
 package dev.insitu.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -85,23 +79,11 @@ class RuleStatusTest {
   }
 
   private Run run(Object... arguments) throws IOException {
-    HttpServer coordinator =
-        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
-    coordinator.createContext("/", this::answer);
-    coordinator.start();
-    try {
-      List<Object> all = new ArrayList<>(List.of(arguments));
-      all.add("--url=http://localhost:" + coordinator.getAddress().getPort());
-      all.add("--token-file=" + Files.writeString(folder.resolve("token"), "secret"));
-      return Run.insitu(all.toArray());
-    } finally {
-      coordinator.stop(0);
-    }
+    return new MadeUpCoordinator(folder, this::answer).run(arguments);
   }
 
-  private void answer(HttpExchange exchange) throws IOException {
-    String body =
-        switch (exchange.getRequestURI().getPath()) {
+  private String answer(String path) {
+    return switch (path) {
           case "/v1/streams" -> "{'streams':[{'text':'CREATE STREAM s (k TEXT)'}]}";
           case "/v1/nodes" ->
               "{'seen_by':'c0','nodes':[{'name':'c0','role':'coordinator','group':'west','state':'ready','detail':'','note':''}]}";
@@ -111,8 +93,5 @@ class RuleStatusTest {
                   .formatted(listings.size() > 1 ? listings.remove() : listings.element());
           default -> "{'name':'r','version':2}";
         };
-    exchange.sendResponseHeaders(200, 0);
-    exchange.getResponseBody().write(body.replace('\'', '"').getBytes(UTF_8));
-    exchange.close();
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.cli.events;
 
+import java.util.function.Function;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -68,7 +69,12 @@ public final class EventsCommand implements Callable<Integer> {
 
   @Mixin Output output;
 
-  private record Question(String stream, Query query) {}
+  /** Other rules may have the same key on {@code narrower} sets of these streams. */
+  private record Question(String stream, Query query, List<String> narrower) {
+    Question(String stream, Query query) {
+      this(stream, query, List.of());
+    }
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {
@@ -84,6 +90,7 @@ public final class EventsCommand implements Callable<Integer> {
     if (csv) {
       export(events);
     } else {
+      addNarrowerRules(coordinators, question, found);
       output.result(found, () -> print(events, found.get("rules")));
     }
     noteWhatIsMissing(found);
@@ -119,7 +126,8 @@ public final class EventsCommand implements Callable<Integer> {
                   .formatted(column, keys.stream().map(key -> key.get("column").asText()).toList())
               : "say with --stream which of %s is meant".formatted(streams));
     }
-    return new Question(widest.get(0), query);
+    return new Question(
+        widest.get(0), query, streams.stream().filter(one -> !widest.contains(one)).toList());
   }
 
   private Question ofAlert(Nodes coordinators) throws IOException, InterruptedException {
@@ -140,7 +148,7 @@ public final class EventsCommand implements Callable<Integer> {
   /** The pages as one answer. */
   private ObjectNode fetch(Nodes coordinators, Question question)
       throws IOException, InterruptedException {
-    String path = "/v1/streams/" + Nodes.segment(question.stream()) + "/events";
+    String path = pathOf(question.stream());
     ObjectNode whole = Output.JSON.createObjectNode();
     List<JsonNode> events = new ArrayList<>();
     Set<String> unheard = new TreeSet<>();
@@ -157,6 +165,31 @@ public final class EventsCommand implements Callable<Integer> {
     events.sort(Comparator.comparingLong(event -> event.get("time").asLong()));
     whole.putArray("events").addAll(events);
     return whole.set("unheard", Output.JSON.valueToTree(unheard));
+  }
+
+  private static String pathOf(String stream) {
+    return "/v1/streams/" + Nodes.segment(stream) + "/events";
+  }
+
+  /** An answer has only the rules that read just its streams. */
+  private void addNarrowerRules(Nodes coordinators, Question question, ObjectNode found)
+      throws IOException, InterruptedException {
+    List<JsonNode> answers = new ArrayList<>(List.of(found));
+    for (String narrower : question.narrower()) {
+      answers.add(coordinators.get(times.addTo(question.query()).on(pathOf(narrower))));
+    }
+    found.set("rules", union(answers, "rules", rule -> rule.get("name").asText()));
+    found.set("unheard", union(answers, "unheard", JsonNode::asText));
+  }
+
+  private static JsonNode union(
+      List<JsonNode> answers, String field, Function<JsonNode, String> name) {
+    return Output.JSON.valueToTree(
+        answers.stream()
+            .flatMap(answer -> answer.get(field).valueStream())
+            .distinct()
+            .sorted(Comparator.comparing(name))
+            .toList());
   }
 
   private void print(List<JsonNode> events, JsonNode rules) {
