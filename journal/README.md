@@ -329,6 +329,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An argument lost its at sign](argument-with-an-at-sign.md)
 - [A backtest of a wide stream killed coordinators](backtest-of-a-wide-stream.md)
 - [A backtest rounded a long decimal](backtest-rounded-a-decimal.md)
+- [The shadows' log was read from the alert log's first offset](shadow-log-began-at-the-wrong-offset.md)
+- [`insitu events` left out the rules on one stream](investigation-hid-rules-beside-a-join.md)
+- [A key was `clear` although a site had lost events of its window](key-was-clear-after-a-loss.md)
 - [A coordinator that is only busy loses its role](busy-coordinator-loses-its-role.md)
 - [Ceilings from a rule that had ended](ceilings-from-an-ended-rule.md)
 - [A checkpoint of the alert store lacked its latest writes](checkpoint-lacks-latest-writes.md)
@@ -373,7 +376,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A stream could be too wide for the alert log](stream-too-wide-for-the-log.md)
 - [Python 3.13 refused every node](strict-tls-clients.md)
 - [Two backtests of a large sum killed a coordinator](tables-of-clients-evaluations.md)
+- [A standby held memory and disk that it did not need](standby-held-memory-and-disk.md)
 - [A test of deadlines failed by chance](tests-failed-by-chance.md)
+- [A test of allocations failed on some machines](fuzzer-shared-a-jvm.md)
 - [Two commands at once ended a sign-in](two-commands-renew-at-once.md)
 - [An unused offset gave another key's alert](unused-offset-gave-another-alert.md)
 - [A user in 180 groups could not sign in](user-in-many-groups.md)

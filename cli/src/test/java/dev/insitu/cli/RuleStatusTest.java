@@ -84,14 +84,14 @@ class RuleStatusTest {
 
   private String answer(String path) {
     return switch (path) {
-          case "/v1/streams" -> "{'streams':[{'text':'CREATE STREAM s (k TEXT)'}]}";
-          case "/v1/nodes" ->
-              "{'seen_by':'c0','nodes':[{'name':'c0','role':'coordinator','group':'west','state':'ready','detail':'','note':''}]}";
-          case "/v1/overview" -> "{'active':'west','sites':[]}";
-          case "/v1/rules" ->
-              "{'rules':[{'name':'r','unreachable':[],%s}]}"
-                  .formatted(listings.size() > 1 ? listings.remove() : listings.element());
-          default -> "{'name':'r','version':2}";
-        };
+      case "/v1/streams" -> "{'streams':[{'text':'CREATE STREAM s (k TEXT)'}]}";
+      case "/v1/nodes" ->
+          "{'seen_by':'c0','nodes':[{'name':'c0','role':'coordinator','group':'west','state':'ready','detail':'','note':''}]}";
+      case "/v1/overview" -> "{'active':'west','sites':[]}";
+      case "/v1/rules" ->
+          "{'rules':[{'name':'r','unreachable':[],%s}]}"
+              .formatted(listings.size() > 1 ? listings.remove() : listings.element());
+      default -> "{'name':'r','version':2}";
+    };
   }
 }

@@ -65,7 +65,9 @@ final class AlertRoutes {
 
   private CompletableFuture<Reply> read(Request request) {
     AlertFilter filter = AlertQuery.filterOf(request);
-    long offset = request.number("from", filter.shadow() ? coordinator.firstShadowOffset() : coordinator.firstOffset());
+    long offset =
+        request.number(
+            "from", filter.shadow() ? coordinator.firstShadowOffset() : coordinator.firstOffset());
     long waitMs = Math.min(request.number("wait", 0), HttpLimits.DEFAULT.timeoutMs());
     int limit = request.limit(MAX_PAGE, MAX_PAGE);
     if (request.header("Accept").orElse("").contains(EVENT_STREAM)) {

@@ -56,7 +56,7 @@ public record KeyStanding(
     List<String> unheard = lost.unheard(findings.unheard(), rule::covers, firstMs);
     boolean complete =
         unheard.isEmpty()
-            && lost.wholeFromMs(rule::covers) <= firstMs
+            && !lost.damages(rule, endMs, lane.spec().countsFromMs())
             && lane.spec().countsFromMs() <= endMs
             && reachesBackTo(firstMs, lane, search, findings);
     // A very large event, or one from a site that lacks a new column, comes without its last ones.

@@ -9,6 +9,7 @@ import dev.insitu.coordinator.shard.LaneEvaluator;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.sites.LostEvents;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingPage;
 import java.util.ArrayDeque;
@@ -181,11 +182,23 @@ public final class QueryExecutor {
             ? (window.member.rule().endsInAbsence()
                 ? KeyStatus.Verdict.PENDING
                 : KeyStatus.Verdict.MATCH)
-            : isJudged && allHeard && removed.isEmpty() && window.isWhole(finding)
+            : isJudged
+                    && allHeard
+                    && removed.isEmpty()
+                    && window.isWhole(finding)
+                    && !lacksLostEvents(question, finding)
                 ? KeyStatus.Verdict.CLEAR
                 : KeyStatus.Verdict.PENDING,
         question.askedMs,
         finding.probability(),
         Stream.concat(finding.context().unheardNames().stream(), removed.stream()).toList());
+  }
+
+  private boolean lacksLostEvents(KeyQuestion question, WindowFetch.Finding finding) {
+    return LostEvents.of(environment.alertLog().siteList(), environment.alertLog())
+        .damages(
+            question.window.member.rule(),
+            question.askedMs,
+            finding.context().lane().spec().countsFromMs());
   }
 }

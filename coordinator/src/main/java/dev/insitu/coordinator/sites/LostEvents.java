@@ -3,6 +3,7 @@ package dev.insitu.coordinator.sites;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.SiteList;
+import dev.insitu.rules.Rule;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -47,6 +48,13 @@ public record LostEvents(Map<String, Long> removed, Map<String, Long> damaged) {
         .filter(isCovered)
         .distinct()
         .toList();
+  }
+
+  /** Whether a present site may have lost events of this window that were saved from then on. */
+  public boolean damages(Rule rule, long endMs, long countsFromMs) {
+    long wholeFromMs = wholeFromMs(rule::covers);
+    return wholeFromMs > endMs - rule.withinMs() + 1
+        && wholeFromMs > countsFromMs + Time.EARLIEST_MS;
   }
 
   /** None of these present sites has lost an event from the returned instant on. */

@@ -83,6 +83,26 @@ class SettleWithLostEventsTest {
     assertThat(stage.gaps()).hasSize(1);
   }
 
+  @ParameterizedTest
+  @EnumSource
+  void withoutSettleNoKeyIsClearUntilItsWindowBeginsAfterTheLoss(Loss loss) {
+    Stage stage =
+        new Stage(RULES.formatted("", "HAVING COUNT(*) >= 3", 2).replace("SETTLE 2 SECONDS", ""));
+    callAndLose(stage, loss);
+    assertThat(verdictOfAnIdleKey(stage)).isEqualTo(KeyStatus.Verdict.PENDING);
+
+    stage.pass(125_000);
+    assertThat(verdictOfAnIdleKey(stage)).isEqualTo(KeyStatus.Verdict.CLEAR);
+  }
+
+  private static KeyStatus.Verdict verdictOfAnIdleKey(Stage stage) {
+    CompletableFuture<KeyStatus> status =
+        stage.active().coordinator().keyStatus("r", "+2", stage.active().nowMs());
+    stage.pass(3_000);
+    assertThat(status).isCompleted();
+    return status.join().verdict();
+  }
+
   private static long callAndLose(Stage stage, Loss loss) {
     stage.pass(5_000);
     List<SiteMachine> members = stage.world.sites.get("s2");
