@@ -13,9 +13,9 @@
     <module>testing</module>
     <module>rules</module>
     <module>protocol</module>
+    <module>ingest</module>
     <module>site</module>
     <module>coordinator</module>
-    <module>ingest</module>
     <module>host</module>
     <module>transport</module>
     <module>replication</module>

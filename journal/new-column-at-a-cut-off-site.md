@@ -1,8 +1,8 @@
-# A cut-off site dropped a new column of Kafka's records in silence
+# A cut-off site dropped a new column of Kafka's records
 
 ## How it showed
 
-A tester (a model) found it on real processes. A stream gained a column during a cut. The site saved records without it, a match was missed, and nothing told of it.
+A tester (a model) found it on real processes. A stream gained a column during a cut, and producers then filled it. The site saved their records without it, and a match was missed.
 
 ## Cause
 
@@ -10,14 +10,22 @@ A site that is cut off can't tell a new column from an extra field.
 
 ## Fix
 
-The source remembers the fields that it leaves out, and reports a loss when one proves to be a column (`ExtraFields`). The values are still lost.
+Unless a voter has lately confirmed the site's catalog, after a barrier in its log (`CatalogQuestions`), the source saves each event's extra fields as JSON in a last column that no reader sees (`KeptFields`).
+A batch names its own columns, so the log's format is the same. When the site hears of a column, `StreamVersions` fills it from there. Nothing waits, and a failover loses nothing.
 
-We tried to hold a new field until a coordinator had confirmed the site's streams. That kept the values, but a tester showed that one extra field then stopped a cut-off site's topic, and that late records expired behind it. So it was undone.
+We first tried to hold such records in Kafka. One extra field then stopped a cut-off site's topic, and late records expired behind it.
+To keep the fields always would need no question, but would store what users have chosen to leave out.
 
 ## Cost
 
-`insitu status` exits with 3 for ten minutes whenever a stream takes up a field that was left out, even without a cut. A member that takes over does not know what its predecessor left out.
+While records have extra fields, a source asks the voters every 5 s and waits for the first answer, for 500 ms at most. During a cut each event takes up to 2,048 more characters, and is read by the slower path for older versions of a stream.
+An event that was saved during the cut, but before the column was added, has its value instead of the `DEFAULT`. The module `site` now depends on `ingest`.
+
+## What is left
+
+A field that records have always had is left out for up to 5 s after a cut begins. Fields beyond the 2,048 characters are left out, and a value of another type than its column reads as the `DEFAULT`.
+The source reports these, the last by the field's latest value, unless another member has taken over.
 
 ## Test
 
-`KafkaSourceTest.aFieldThatWasLeftOutAndProvesToBeAColumnIsALoss`.
+`KeptFieldsTest`, and `KafkaSourceTest.aCutOffSiteGoesOnSavingAndKeepsAFieldThatItHasLeftOutBefore`.

@@ -18,6 +18,11 @@
     </dependency>
     <dependency>
       <groupId>dev.insitu</groupId>
+      <artifactId>insitu-ingest</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.insitu</groupId>
       <artifactId>insitu-testing</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

@@ -70,6 +70,8 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
   Failover failover = Failover.NONE;
   String firstAddresses = "";
   volatile long passedMs;
+  volatile boolean hearsCoordinators = true;
+  volatile Batch lastSaved;
   volatile Schema stream = CALLS;
   FeatureLevel level = FeatureLevel.NEWEST;
   volatile long reachedMs;
@@ -232,7 +234,13 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
             List.of(source),
             List.of());
     allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
-    new KafkaSource(kafka, source, this, () -> completedFuture(bookmarks)).work(this);
+    new KafkaSource(
+            kafka,
+            source,
+            this,
+            () -> completedFuture(bookmarks),
+            (version, atMs) -> hearsCoordinators)
+        .work(this);
   }
 
   @Override
@@ -253,6 +261,7 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
       return completedFuture(new Receipt.Overtaken());
     }
     move.applyTo(bookmarks);
+    lastSaved = count > 0 ? batch : lastSaved;
     batch.events().forEach(event -> saved.add(((Value.Int) event.value(0)).number()));
     return failover == Failover.AFTER_THE_SAVE
         ? CompletableFuture.failedFuture(Problem.unavailable("the answer was lost"))

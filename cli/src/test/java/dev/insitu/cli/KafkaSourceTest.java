@@ -1,10 +1,13 @@
 package dev.insitu.cli;
 
+import dev.insitu.rules.Schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.ingest.KeptFields;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import dev.insitu.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
@@ -233,5 +236,24 @@ class KafkaSourceTest extends KafkaFixture {
     write("column", 1, 2);
     turn.get();
     assertThat(losses).singleElement().asString().contains("without their values for channel");
+  }
+
+  @Test
+  void aCutOffSiteGoesOnSavingAndKeepsAFieldThatItHasLeftOutBefore() throws Exception {
+    broker.create("kept");
+    FutureTask<Void> turn = inBackground("kept", 2);
+    try (var producer = broker.producer()) {
+      producer.send(new ProducerRecord<>("kept", 0, null, WITH_CHANNEL)).get();
+      TestCluster.await(() -> !saved.isEmpty());
+      assertThat(lastSaved.stream()).isEqualTo(CALLS);
+
+      hearsCoordinators = false;
+      producer.send(new ProducerRecord<>("kept", 0, null, WITH_CHANNEL)).get();
+      turn.get();
+    }
+    Schema later = Script.parseStream("CREATE STREAM calls (n INT, channel INT NULL)");
+    assertThat(
+            KeptFields.reading(lastSaved.stream(), later).apply(lastSaved.events().get(0)).values())
+        .containsExactly(new Value.Int(0), new Value.Int(7));
   }
 }

@@ -2,17 +2,21 @@ package dev.insitu.connectors;
 
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.ingest.BadValue;
+import dev.insitu.ingest.KeptFields;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The fields that a source has left out, as its stream had no column for them. A site that is cut
- * off must go on saving and can't know of a new column, so one that proves to be a column is a
- * loss.
+ * What a source has done with the fields that its stream had no column for. If one proves to be a
+ * column, its values are lost where they were left out, or were kept and are not of its type.
  */
 final class ExtraFields {
   private static final Logger LOG = LoggerFactory.getLogger(ExtraFields.class);
@@ -24,17 +28,18 @@ final class ExtraFields {
 
   private final KafkaSettings.Source source;
   private final Set<String> leftOut = new HashSet<>();
+  private final Map<String, String> lastKept = new HashMap<>();
 
   ExtraFields(KafkaSettings.Source source) {
     this.source = source;
   }
 
-  boolean areKnown(Set<String> fields) {
+  boolean wereLeftOut(Set<String> fields) {
     return leftOut.containsAll(fields);
   }
 
-  void note(String field) {
-    if (leftOut.size() < MOST_FIELDS && field.length() <= LONGEST_FIELD && leftOut.add(field)) {
+  void leaveOut(String field) {
+    if (hasRoom(leftOut, field) && leftOut.add(field)) {
       LOG.warn(
           "Records of {} have the field {}, which is left out, as the stream {} has no such column",
           source.topic(),
@@ -43,11 +48,37 @@ final class ExtraFields {
     }
   }
 
+  /** The batch's events with their {@link KeptFields}. */
+  List<Event> keep(PartitionBatch batch) {
+    List<Event> events = new ArrayList<>();
+    for (int i = 0; i < batch.events().size(); i++) {
+      Set<String> dropped = new HashSet<>();
+      events.add(KeptFields.keep(batch.events().get(i), batch.extras().get(i), dropped::add));
+      dropped.forEach(this::leaveOut);
+      for (Map.Entry<String, CharSequence> field : batch.extras().get(i).entrySet()) {
+        if (!dropped.contains(field.getKey()) && hasRoom(lastKept.keySet(), field.getKey())) {
+          lastKept.put(field.getKey(), field.getValue().toString());
+        }
+      }
+    }
+    return events;
+  }
+
+  private static boolean hasRoom(Set<String> fields, String field) {
+    return fields.contains(field)
+        || (fields.size() < MOST_FIELDS && field.length() <= LONGEST_FIELD);
+  }
+
   void reportLosses(Schema stream, Connector.Assignment assignment) {
-    List<String> lost =
-        leftOut.stream().filter(field -> stream.indexOf(field) >= 0).sorted().toList();
+    List<String> lost = new ArrayList<>();
+    for (Schema.Column column : stream.columns()) {
+      String kept = lastKept.remove(column.name());
+      if (leftOut.remove(column.name())
+          || (kept != null && KeptFields.valueOf(column, kept).isEmpty())) {
+        lost.add(column.name());
+      }
+    }
     if (!lost.isEmpty()) {
-      lost.forEach(leftOut::remove);
       assignment.warn(
           "saved events without their values for %s, before it heard that %s has such a column"
               .formatted(String.join(", ", lost), source.stream()));

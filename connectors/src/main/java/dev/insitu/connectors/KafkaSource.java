@@ -5,6 +5,7 @@ import dev.insitu.api.routes.SiteApi;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.ingest.Intake;
+import dev.insitu.ingest.KeptFields;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Schema;
@@ -47,6 +48,18 @@ public final class KafkaSource implements Connector {
   private static final Map<String, Object> CONSUMER =
       Map.of("max.poll.records", 16, "metadata.max.age.ms", CHECKPOINT_MS);
 
+  /** For so long the coordinators' word holds that a field which was left out is no column. */
+  private static final long CONFIRMED_MS = 5_000;
+
+  /** Asks the coordinators whether the site has heard of every change of its streams. */
+  public interface CatalogCheck {
+    /**
+     * Whether they are known to have had no catalog after this version at this reading of the
+     * monotonic clock. It may wait a moment for their answer.
+     */
+    boolean confirms(long catalogVersion, long monotonicMs) throws InterruptedException;
+  }
+
   private record Offer(
       PartitionBacklog backlog, PartitionBatch batch, CompletableFuture<Receipt> receipt) {}
 
@@ -54,17 +67,20 @@ public final class KafkaSource implements Connector {
   private final KafkaSettings.Source source;
   private final SiteApi site;
   private final Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks;
+  private final CatalogCheck coordinators;
   private final ExtraFields extraFields;
 
   public KafkaSource(
       KafkaSettings kafka,
       KafkaSettings.Source source,
       SiteApi site,
-      Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks) {
+      Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks,
+      CatalogCheck coordinators) {
     this.kafka = kafka;
     this.source = source;
     this.site = site;
     this.savedBookmarks = savedBookmarks;
+    this.coordinators = coordinators;
     this.extraFields = new ExtraFields(source);
   }
 
@@ -225,6 +241,7 @@ public final class KafkaSource implements Connector {
   /** Offers the site the next batch of each partition, as far as that takes little memory. */
   private List<Offer> offer(Collection<PartitionBacklog> backlogs)
       throws IOException, ExecutionException, InterruptedException {
+    long fetchedMs = site.monotonicMs();
     long catalogVersion = site.catalogVersion();
     Intake intake = intake();
     List<Offer> offers = new ArrayList<>();
@@ -235,14 +252,21 @@ public final class KafkaSource implements Connector {
       }
       PartitionBatch batch = backlog.next(intake);
       bytes += batch.bytes();
-      boolean hasNewField = !batch.events().isEmpty() && !extraFields.areKnown(batch.leftOut());
+      Set<String> extra = batch.leftOut();
+      boolean hasNewField = !extraFields.wereLeftOut(extra);
       if ((hasNewField || !batch.deadLetters().isEmpty()) && !site.isLatest(catalogVersion).get()) {
         throw new IOException("this member has only just learned of a change of streams or rules");
       }
-      if (hasNewField) {
-        batch.leftOut().forEach(extraFields::note);
+      Batch.Bookmark move = backlog.move(batch);
+      Batch events;
+      if (!extra.isEmpty()
+          && mayLackColumns(catalogVersion, fetchedMs - (hasNewField ? 0 : CONFIRMED_MS))) {
+        events =
+            new Batch(KeptFields.addTo(intake.stream()), null, move, 0, extraFields.keep(batch));
+      } else {
+        extra.forEach(extraFields::leaveOut);
+        events = new Batch(intake.stream(), null, move, 0, batch.events());
       }
-      Batch events = new Batch(intake.stream(), null, backlog.move(batch), 0, batch.events());
       offers.add(
           new Offer(
               backlog,
@@ -250,6 +274,13 @@ public final class KafkaSource implements Connector {
               CompletableFuture.completedFuture(events).thenCompose(it -> site.save(it, name()))));
     }
     return offers;
+  }
+
+  /** Below level 12 other nodes may run a build that neither answers nor reads kept fields. */
+  private boolean mayLackColumns(long catalogVersion, long monotonicMs)
+      throws InterruptedException {
+    return site.level().allows(FeatureLevel.V12)
+        && !coordinators.confirms(catalogVersion, monotonicMs);
   }
 
   private Intake intake() throws IOException {

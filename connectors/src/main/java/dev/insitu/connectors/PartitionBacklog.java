@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.jspecify.annotations.Nullable;
@@ -191,7 +190,7 @@ final class PartitionBacklog {
 
   private PartitionBatch decode(Intake intake) {
     if (records.isEmpty()) {
-      return new PartitionBatch(0, bookmark, List.of(), List.of(), Set.of(), 0);
+      return new PartitionBatch(0, bookmark, List.of(), List.of(), List.of(), 0);
     }
     return refusal != null
         ? PartitionBatch.refusing(records.get(0), refusal)

@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
@@ -22,14 +23,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 /**
  * Consecutive records of one partition, sorted into events and dead letters.
  *
- * @param leftOut the names of the fields that the stream has no column for
+ * @param extras for each event, the fields that the stream has no column for
  */
 record PartitionBatch(
     int records,
     long nextOffset,
     List<Event> events,
     List<DeadLetter> deadLetters,
-    Set<String> leftOut,
+    List<Map<String, CharSequence>> extras,
     long bytes) {
   /**
    * A batch ends with the record that takes it past this size, as it was sent or as it is decoded.
@@ -69,7 +70,7 @@ record PartitionBatch(
       List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake, ReadTrail trail) {
     List<Event> events = new ArrayList<>();
     List<DeadLetter> deadLetters = new ArrayList<>();
-    Set<String> leftOut = new HashSet<>();
+    List<Map<String, CharSequence>> extras = new ArrayList<>();
     int taken = 0;
     long bytes = 0;
     for (; taken < fetched.size() && bytes < MAX_BYTES; taken++) {
@@ -89,21 +90,29 @@ record PartitionBatch(
               BatchFormat.decodeRecord(
                   RecordValue.unwrap(value, intake.stream()),
                   intake.withUntimedMs(untimedMs),
-                  leftOut::add));
+                  extras::add));
         }
       } catch (BadBatch | RecordValue.Unreadable bad) {
+        extras.subList(before, extras.size()).clear();
         deadLetters.add(new DeadLetter(record, Objects.requireNonNull(bad.getMessage())));
       }
       bytes += Math.max(value.length, sizeOf(events.subList(before, events.size())));
     }
     return new PartitionBatch(
-        taken, fetched.get(taken - 1).offset() + 1, events, deadLetters, leftOut, bytes);
+        taken, fetched.get(taken - 1).offset() + 1, events, deadLetters, extras, bytes);
+  }
+
+  /** The names of the fields that the stream has no column for. */
+  Set<String> leftOut() {
+    Set<String> names = new HashSet<>();
+    extras.forEach(fields -> names.addAll(fields.keySet()));
+    return names;
   }
 
   /** A batch that only passes over this record. */
   static PartitionBatch refusing(ConsumerRecord<byte[], byte[]> record, String reason) {
     return new PartitionBatch(
-        1, record.offset() + 1, List.of(), List.of(new DeadLetter(record, reason)), Set.of(), 0);
+        1, record.offset() + 1, List.of(), List.of(new DeadLetter(record, reason)), List.of(), 0);
   }
 
   /** Roughly, and with the values that were filled in. */

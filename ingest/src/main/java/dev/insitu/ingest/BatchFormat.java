@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -54,9 +55,10 @@ public enum BatchFormat {
    * The events of a record from a topic, whose producer has other readers too and gets no answer.
    * Its JSON objects may be laid out in any way, and may have fields that the stream lacks.
    *
-   * @param leftOut gets the names of those fields
+   * @param leftOut gets those fields of each event in turn, as JSON by their names
    */
-  public static List<Event> decodeRecord(byte[] value, Intake intake, Consumer<String> leftOut) {
+  public static List<Event> decodeRecord(
+      byte[] value, Intake intake, Consumer<Map<String, CharSequence>> leftOut) {
     return build(intake, 0, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
   }
 

@@ -4,8 +4,11 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
+import java.nio.CharBuffer;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 
 /** Reads events that are JSON objects. */
@@ -79,37 +82,44 @@ final class JsonDecoder {
   }
 
   /** Reads objects in any layout, and leaves out the fields that are no misspelt columns. */
-  void decodeRecord(String text, Consumer<String> leftOut) {
+  void decodeRecord(String text, Consumer<Map<String, CharSequence>> leftOut) {
     try (JsonParser json = JsonCells.FACTORY.createParser(text)) {
       while (json.nextToken() != null) {
         events.moveTo(json.currentTokenLocation().getLineNr());
         if (json.currentToken() != JsonToken.START_OBJECT) {
           throw events.bad("each event must be one JSON object");
         }
-        List<String> extra = readKnownFields(json);
-        extra.forEach(events::checkIsExtra);
+        Map<String, CharSequence> extra = readKnownFields(json, text);
+        extra.keySet().forEach(events::checkIsExtra);
         events.endEvent();
-        extra.forEach(leftOut);
+        leftOut.accept(extra);
       }
     } catch (IOException malformed) {
       throw events.bad(JsonCells.explain(malformed));
     }
   }
 
-  /** Returns the names of the other fields. */
-  private List<String> readKnownFields(JsonParser json) throws IOException {
-    List<String> extra = new ArrayList<>();
+  /** Returns the other fields. */
+  private Map<String, CharSequence> readKnownFields(JsonParser json, String text)
+      throws IOException {
+    Map<String, CharSequence> extra = new LinkedHashMap<>();
     while (json.nextToken() == JsonToken.FIELD_NAME) {
       int column = events.find(json.currentName());
       if (column == EventBuilder.UNKNOWN) {
-        extra.add(json.currentName());
-        json.nextToken();
-        json.skipChildren();
+        extra.put(json.currentName(), skipValue(json, text));
       } else {
         readField(json, column);
       }
     }
     return extra;
+  }
+
+  /** Passes over the next value of the text that is being parsed, and returns it as written. */
+  static CharSequence skipValue(JsonParser json, String text) throws IOException {
+    json.nextToken();
+    int start = (int) json.currentTokenLocation().getCharOffset();
+    json.skipChildren().finishToken();
+    return CharBuffer.wrap(text, start, (int) json.currentLocation().getCharOffset());
   }
 
   private void readField(JsonParser json, int column) throws IOException {

@@ -48,6 +48,9 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Overview;
 import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.proto.CatalogAnswer;
+import dev.insitu.protocol.proto.CatalogQuestion;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Severity;
@@ -138,16 +141,39 @@ final class CoordinatorService implements CoordinatorApi {
             costs::costs);
   }
 
-  /** Takes the sites' answers to investigations and backtests, on the links' thread. */
+  /**
+   * Takes the sites' answers to investigations and backtests, and their questions, on the links'
+   * thread.
+   */
   boolean intercept(String from, Message message) {
     if (Investigator.handles(message)) {
       investigations.receive(from, (Message.Envelope) message);
     } else if (TaskCourier.handles(message)) {
       backtests.receive(from, (Message.Envelope) message);
+    } else if (message instanceof Message.Envelope envelope
+        && envelope.body().hasCatalogQuestion()) {
+      answer(from, envelope.body().getCatalogQuestion());
     } else {
       return false;
     }
     return true;
+  }
+
+  /** A coordinator that reaches no majority says nothing, and the site asks again. */
+  private void answer(String member, CatalogQuestion question) {
+    var unused =
+        runtime
+            .log()
+            .barrier()
+            .thenRun(
+                () -> {
+                  CatalogAnswer.Builder answer =
+                      CatalogAnswer.newBuilder()
+                          .setAskedMs(question.getAskedMs())
+                          .setVersion(logService.state().catalog().version());
+                  MessageBody body = MessageBody.newBuilder().setCatalogAnswer(answer).build();
+                  runtime.links().send(member, new Message.Envelope(body));
+                });
   }
 
   void receive(String from, Message.ForPeople shown) {

@@ -114,6 +114,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final SaveQueue saves;
   private final SenderWitnesses senders;
   private final IngestGate gate;
+  private final CatalogQuestions catalogQuestions;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private final BacktestWorker backtests;
   private boolean leading;
@@ -149,6 +150,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     site.keepListsOn(listPages);
     archives = new ArchiveStore(config.data().resolve("archive"));
     site.keepArchivesIn(archives);
+    catalogQuestions = new CatalogQuestions(runtime);
     senders = new SenderWitnesses(runtime, site);
     backtests =
         new BacktestWorker(
@@ -192,7 +194,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     for (KafkaSettings kafka : runtime.config().connections().kafka().stream().toList()) {
       for (KafkaSettings.Source source : kafka.sources()) {
         connectors.add(
-            new KafkaSource(kafka, source, this, () -> runtime.askUpToDate(site::bookmarks)));
+            new KafkaSource(
+                kafka, source, this, () -> runtime.askUpToDate(site::bookmarks), catalogQuestions));
       }
     }
     return connectors;
@@ -307,6 +310,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     attend();
     if (message instanceof Message.Envelope envelope && envelope.body().hasEventQuestions()) {
       lookUp(from, envelope.body().getEventQuestions());
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasCatalogAnswer()) {
+      catalogQuestions.receive(from, envelope.body().getCatalogAnswer());
     } else if (message instanceof Message.Envelope envelope
         && envelope.body().hasBacktestQuestion()) {
       if (mayShowEventsTo(from)) {

@@ -458,17 +458,17 @@ public final class EventStore {
       if (!stream.equals(stored.stream()) || count == 0) {
         continue;
       }
-      if (!events.isEmpty() && !columns.equals(stored.version().schema)) {
+      if (!events.isEmpty() && !columns.equals(stored.version().shown())) {
         break;
       }
-      columns = stored.version().schema;
+      columns = stored.version().shown();
       int row = (int) (seq - stored.firstPublicSeq());
       int taken = 0;
       for (; taken < count && bytesLeft > 0; taken++) {
         bytesLeft -= bytesOf(stored.firstSeq() + row + taken);
       }
       for (Event event : readAsSaved(stored, row, row + taken)) {
-        events.add(new SavedEvent(seq++, stored.savedAtMs(), event));
+        events.add(new SavedEvent(seq++, stored.savedAtMs(), stored.version().toShown(event)));
       }
     }
     return new EventPage(columns, events);

@@ -1,5 +1,6 @@
 package dev.insitu.site.store;
 
+import dev.insitu.ingest.KeptFields;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
@@ -30,6 +31,8 @@ public final class StreamVersions {
   static final class Version {
     final Schema schema;
     final BitSet allColumns = new BitSet();
+    private Schema shown;
+    private UnaryOperator<Event> toShown = UnaryOperator.identity();
     private UnaryOperator<Event> toCurrent = UnaryOperator.identity();
     private int fixedBytes;
     private @Nullable Schema withTests;
@@ -37,6 +40,7 @@ public final class StreamVersions {
 
     private Version(Schema schema) {
       this.schema = schema;
+      this.shown = schema;
       allColumns.set(0, schema.columns().size());
     }
 
@@ -50,9 +54,18 @@ public final class StreamVersions {
       return withTests;
     }
 
+    /** The columns that were saved, and those that {@link KeptFields} fill. */
+    Schema shown() {
+      return shown;
+    }
+
+    Event toShown(Event saved) {
+      return toShown.apply(saved);
+    }
+
     /** A saved event with the current columns, of which the hidden ones are missing. */
     Event toCurrent(Event saved) {
-      return toCurrent.apply(saved);
+      return toCurrent.apply(toShown(saved));
     }
 
     /** About what each event takes for its columns, and for the defaults of those added since. */
@@ -61,8 +74,13 @@ public final class StreamVersions {
     }
 
     private Version aimAt(List<Schema> streams) {
-      Schema wanted = Schema.named(schema.name(), streams).orElse(schema);
-      toCurrent = SchemaEvolution.projection(schema, wanted);
+      shown = KeptFields.removeFrom(schema);
+      Schema wanted = Schema.named(schema.name(), streams).orElse(shown);
+      if (!shown.equals(schema)) {
+        shown = SchemaEvolution.widen(shown, wanted);
+        toShown = KeptFields.reading(schema, shown);
+      }
+      toCurrent = SchemaEvolution.projection(shown, wanted);
       withTests = wanted.version() < wanted.columns().size() ? wanted : null;
       isCurrent = withTests == null && Arrays.equals(encode(schema), encode(wanted));
       fixedBytes = VALUE_BYTES * Math.max(schema.columns().size(), wanted.columns().size());

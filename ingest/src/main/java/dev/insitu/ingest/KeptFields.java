@@ -1,0 +1,122 @@
+package dev.insitu.ingest;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+
+/**
+ * The fields of a record that may be columns of which its site has not heard yet. They are saved as
+ * one JSON object in a last column, which no reader sees. A column that the stream gains later
+ * takes its value from there.
+ */
+public final class KeptFields {
+  /** For one event, so that a long cut does not fill the site's disks with what no rule reads. */
+  private static final int MOST_CHARACTERS = 2048;
+
+  /** No declared column can have this name. */
+  private static final Schema.Column COLUMN = new Schema.Column("?", Schema.Type.TEXT);
+
+  private KeptFields() {}
+
+  /** The columns of the events that {@link #keep} returns. */
+  public static Schema addTo(Schema stream) {
+    return stream.with(COLUMN);
+  }
+
+  /** The columns of a saved batch that readers see. */
+  public static Schema removeFrom(Schema saved) {
+    int last = saved.columns().size() - 1;
+    return last >= 0 && saved.columns().get(last).equals(COLUMN)
+        ? new Schema(saved.name(), saved.columns().subList(0, last))
+        : saved;
+  }
+
+  /**
+   * The event with these fields, each of which is JSON.
+   *
+   * @param dropped gets the names of the longest, if there is no room for all
+   */
+  public static Event keep(
+      Event event, Map<String, CharSequence> fields, Consumer<String> dropped) {
+    List<Map.Entry<String, CharSequence>> shortestFirst = new ArrayList<>(fields.entrySet());
+    shortestFirst.sort(
+        Comparator.comparingInt(it -> it.getKey().length() + it.getValue().length()));
+    StringJoiner object = new StringJoiner(",", "{", "}");
+    for (Map.Entry<String, CharSequence> field : shortestFirst) {
+      StringBuilder member = new StringBuilder("\"");
+      JsonStringEncoder.getInstance().quoteAsString(field.getKey(), member);
+      member.append("\":").append(field.getValue());
+      if (object.length() + member.length() < MOST_CHARACTERS) {
+        object.add(member);
+      } else {
+        dropped.accept(field.getKey());
+      }
+    }
+    List<Value> values = new ArrayList<>(event.values());
+    values.add(new Value.Text(object.toString()));
+    return new Event(event.time(), event.site(), values);
+  }
+
+  /**
+   * Reads the events of a batch that has kept fields.
+   *
+   * @param wider the batch's own columns, and then those that the stream has gained
+   */
+  public static UnaryOperator<Event> reading(Schema saved, Schema wider) {
+    int own = saved.columns().size() - 1;
+    List<Schema.Column> gained = wider.columns().subList(own, wider.columns().size());
+    return event -> {
+      List<Value> values = new ArrayList<>(event.values().subList(0, own));
+      Map<String, CharSequence> fields =
+          !gained.isEmpty() && event.value(own) instanceof Value.Text kept
+              ? fieldsOf(kept.text())
+              : Map.of();
+      for (Schema.Column column : gained) {
+        values.add(
+            Optional.ofNullable(fields.get(column.name()))
+                .flatMap(json -> valueOf(column, json))
+                .orElse(column.whenMissing()));
+      }
+      return new Event(event.time(), event.site(), values);
+    };
+  }
+
+  /** What this JSON means in the column, unless a batch that gave it would be refused. */
+  public static Optional<Value> valueOf(Schema.Column column, CharSequence field) {
+    RowReader row = new RowReader(new Schema("", List.of(column)));
+    try (JsonParser json = JsonCells.FACTORY.createParser(field.toString())) {
+      json.nextToken();
+      row.setJson(0, json);
+      return Optional.of(row.endRow().get(0));
+    } catch (IOException | BadValue misfit) {
+      return Optional.empty();
+    }
+  }
+
+  private static Map<String, CharSequence> fieldsOf(String object) {
+    Map<String, CharSequence> fields = new HashMap<>();
+    try (JsonParser json = JsonCells.FACTORY.createParser(object)) {
+      json.nextToken();
+      while (json.nextToken() == JsonToken.FIELD_NAME) {
+        fields.put(json.currentName(), JsonDecoder.skipValue(json, object));
+      }
+      return fields;
+    } catch (IOException malformed) {
+      // Only a member that lies can have logged this, and it must not stop the others.
+      return Map.of();
+    }
+  }
+}
