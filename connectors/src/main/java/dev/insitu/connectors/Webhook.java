@@ -40,6 +40,9 @@ public final class Webhook implements Connector {
   private static final int REFUSALS_TO_SET_ASIDE = 5;
   private static final int MOST_SET_ASIDE = 1_000;
 
+  /** So many may be set aside if they may be repeats. The noted progress stays before the rest. */
+  private static final int MOST_REPEATS = 100_000;
+
   /** How many records have been accepted, as the coordinators' log has it. */
   public interface Progress {
     CompletableFuture<Long> posted();
@@ -75,6 +78,8 @@ public final class Webhook implements Connector {
   /** How often in a row the record at the offset has been refused. */
   private int refusals;
 
+  private boolean hadConflict;
+
   private final NavigableSet<Long> setAside = new TreeSet<>();
 
   /** When the oldest of those was raised. It counts for the lag only while any is set aside. */
@@ -102,7 +107,7 @@ public final class Webhook implements Connector {
     boolean delivering = false;
     while (assignment.lasts()) {
       if (coordinator.monotonicMs() >= retryAsideMs) {
-        postSetAside(assignment);
+        postSetAside(assignment, false);
       }
       noteProgress();
       AlertPage page = AlertTail.read(coordinator, assignment, offset, PAGE, waitingSinceMs());
@@ -124,18 +129,26 @@ public final class Webhook implements Connector {
         if (!delivering) {
           // The receiver may have been mended since those that are set aside were last tried.
           delivering = true;
-          postSetAside(assignment);
+          postSetAside(assignment, conflictMeansRepeat(item));
         }
       }
       offset = page.next();
     }
   }
 
+  /** Asks by posting once more a record that the receiver has just accepted. */
+  private boolean conflictMeansRepeat(AlertPage.Item accepted) throws IOException {
+    boolean means = hadConflict && !setAside.isEmpty() && post(accepted) == CONFLICT;
+    hadConflict = false;
+    return means;
+  }
+
   private void noteProgress() throws ExecutionException, InterruptedException {
     if (coordinator.monotonicMs() - notedMs < CHECKPOINT_MS) {
       return;
     }
-    Command.Posted reached = new Command.Posted(offset, List.copyOf(setAside));
+    long count = setAside.stream().skip(MOST_SET_ASIDE).findFirst().orElse(offset);
+    Command.Posted reached = new Command.Posted(count, List.copyOf(setAside.headSet(count)));
     if (!reached.equals(noted)) {
       progress.notePosted(reached.count(), reached.refused()).get();
       noted = reached;
@@ -181,7 +194,8 @@ public final class Webhook implements Connector {
         repeatsUntil = 0;
         return true;
       }
-      boolean hasRoom = setAside.size() < MOST_SET_ASIDE;
+      boolean mayBeRepeat = status == CONFLICT && item.offset() < repeatsUntil;
+      boolean hasRoom = setAside.size() < (mayBeRepeat ? MOST_REPEATS : MOST_SET_ASIDE);
       boolean givesWay = hasRoom && refusals >= REFUSALS_TO_SET_ASIDE;
       if (givesWay) {
         LOG.error(
@@ -192,7 +206,7 @@ public final class Webhook implements Connector {
         refusals = 0;
       }
       // Some receivers refuse each repeat. A failure's pause for each would add up to hours.
-      if (!(hasRoom && status == CONFLICT && item.offset() < repeatsUntil)) {
+      if (!(hasRoom && mayBeRepeat)) {
         throw new IOException(settings + " answered " + status);
       } else if (givesWay) {
         return false;
@@ -200,14 +214,14 @@ public final class Webhook implements Connector {
     }
   }
 
-  private void postSetAside(Assignment assignment)
+  private void postSetAside(Assignment assignment, boolean conflictMeansRepeat)
       throws IOException, ExecutionException, InterruptedException {
     long startMs = coordinator.monotonicMs();
     boolean anyAccepted = false;
     Long refused = setAside.ceiling(0L);
     while (refused != null && assignment.lasts()) {
       // The first success may mean that the receiver is mended, and can take the earlier ones too.
-      boolean accepted = postAgain(refused, assignment);
+      boolean accepted = postAgain(refused, assignment, conflictMeansRepeat);
       refused = setAside.ceiling(accepted && !anyAccepted ? 0 : refused + 1);
       anyAccepted |= accepted;
     }
@@ -220,7 +234,7 @@ public final class Webhook implements Connector {
    * Returns whether the receiver has now accepted this record, which was set aside, or no longer
    * wants it.
    */
-  private boolean postAgain(long refused, Assignment assignment)
+  private boolean postAgain(long refused, Assignment assignment, boolean conflictMeansRepeat)
       throws IOException, ExecutionException, InterruptedException {
     if (refused < coordinator.firstOffset()) {
       assignment.warn(
@@ -240,8 +254,12 @@ public final class Webhook implements Connector {
     }
     return !found.isEmpty()
         && (!AlertTail.isChosen(found.get(0), settings.choice(), coordinator)
-            || post(found.get(0)) / 100 == 2)
+            || hasIt(post(found.get(0)), conflictMeansRepeat))
         && setAside.remove(refused);
+  }
+
+  private static boolean hasIt(int status, boolean conflictMeansRepeat) {
+    return status / 100 == 2 || (status == CONFLICT && conflictMeansRepeat);
   }
 
   /** Receivers drop an id that they have seen, so a revision can't have just its alert's. */
@@ -268,6 +286,8 @@ public final class Webhook implements Connector {
 
   /** Returns the status of the answer. */
   private int post(AlertPage.Item item) throws IOException {
-    return client.post(cloudEvent(item.offset(), item.record()).toString());
+    int status = client.post(cloudEvent(item.offset(), item.record()).toString());
+    hadConflict |= status == CONFLICT;
+    return status;
   }
 }

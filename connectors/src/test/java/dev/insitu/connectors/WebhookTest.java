@@ -47,6 +47,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private AlertChoice choice = AlertChoice.ALL;
   private long posted;
   private List<Long> refused = List.of();
+  private int checks = CHECKS;
   private int checksLeft;
   private long reachedMs;
 
@@ -168,9 +169,22 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     statusOfOffset = offset -> offset < 3 ? 409 : 200;
     run(webhook());
 
-    assertThat(accepted).containsExactly(3);
+    assertThat(accepted).as("a repeat shows that 409 means something else").containsExactly(3, 3);
     assertThat(refused).containsExactly(1L, 2L);
     assertThat(failures).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1_003})
+  void aReceiverThatAnswersEachRepeatWith409HasNoneSetAsideForGood(int repeats) throws Exception {
+    coordinator.publish(Collections.nCopies(repeats - 3, new Command.Gap("s0", 1, 2, 3)));
+    statusOfOffset = offset -> offset < repeats || accepted.contains(offset) ? 409 : 200;
+    checks = 3 * repeats + CHECKS;
+    run(webhook());
+
+    assertThat(accepted).containsExactly(repeats);
+    assertThat(posted).isEqualTo(repeats + 1);
+    assertThat(refused).isEmpty();
   }
 
   private Webhook webhook() {
@@ -194,7 +208,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
 
   /** Tries again after each failure, as a node does, until its turn is over. */
   private void run(Webhook webhook) throws Exception {
-    for (checksLeft = CHECKS; checksLeft > 0; ) {
+    for (checksLeft = checks; checksLeft > 0; ) {
       try {
         webhook.work(this);
       } catch (IOException refusal) {
