@@ -1,14 +1,13 @@
 package dev.insitu.cli;
 
-import dev.insitu.rules.Schema;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.ingest.KeptFields;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.FutureTask;
@@ -19,7 +18,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a source saves and reports when its topic, its Kafka or its stream changes. */
 class KafkaSourceTest extends KafkaFixture {
@@ -131,9 +129,6 @@ class KafkaSourceTest extends KafkaFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "a source looks for a mirror only when it starts",
-      withExceptions = KnownBug.class)
   void aMirrorThatIsFilledOnlyAfterTheSwitchIsNotSavedAgain() throws Exception {
     broker.create("filled");
     writeStamped("filled", 0, 1);
@@ -145,8 +140,10 @@ class KafkaSourceTest extends KafkaFixture {
     TestCluster.await(() -> reachedMs > 0);
     writeStamped("filled", 0, 2);
     turn.get();
+    assertThat(saved).doesNotHaveDuplicates();
 
-    KnownBug.breaks(() -> assertThat(saved).doesNotHaveDuplicates());
+    work("filled", 1);
+    assertThat(saved).containsExactly(0L, 1L);
   }
 
   /** A mirror keeps each record's timestamp. */

@@ -125,7 +125,8 @@ public final class KafkaSource implements Connector {
       Map<TopicPartition, PartitionLag> lags = new HashMap<>();
       while (assignment.lasts()) {
         fetch(clients, backlogs);
-        if (!starts.stillHold()) {
+        if (!starts.stillHold()
+            || backlogs.values().stream().anyMatch(PartitionBacklog::provesToBeMirror)) {
           return Set.of();
         }
         if (backlogs.values().stream().anyMatch(PartitionBacklog::hasDiverged)

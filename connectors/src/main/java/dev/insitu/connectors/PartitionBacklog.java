@@ -48,6 +48,12 @@ final class PartitionBacklog {
   private ReadTrail trailAfterNext = ReadTrail.NONE;
   private boolean keepsTrail;
   private boolean hasDiverged;
+
+  // The trail of another topic, which this one may still prove to mirror from this offset on.
+  private ReadTrail elsewhere = ReadTrail.NONE;
+  private long unsearchedOffset;
+  private boolean isMirror;
+
   private boolean lastMoveRefused;
   private int mostRecords = Integer.MAX_VALUE;
 
@@ -102,6 +108,17 @@ final class PartitionBacklog {
   /** Whether the record before the bookmark was added, and is not the one that was read there. */
   boolean hasDiverged() {
     return hasDiverged;
+  }
+
+  /** A mirror that lags may get the records of this trail only from this offset on. */
+  void watchFor(ReadTrail other, long fromOffset) {
+    elsewhere = other;
+    unsearchedOffset = fromOffset;
+  }
+
+  /** Whether one of those was added, so that the partition must be searched again. */
+  boolean provesToBeMirror() {
+    return isMirror;
   }
 
   /**
@@ -160,6 +177,7 @@ final class PartitionBacklog {
 
   void add(ConsumerRecord<byte[], byte[]> record) {
     hasDiverged |= record.offset() == bookmark - 1 && keepsTrail && trail.endsOtherwiseThan(record);
+    isMirror |= record.offset() >= unsearchedOffset && elsewhere.hasMarkOf(record);
     if (record.offset() >= bookmark) {
       if (!read.covers(record)) {
         records.add(record);

@@ -169,7 +169,9 @@ final class PartitionStarts {
     TrailSearch search = search(extent, elsewhere);
     long offset = search.offset(extent.end());
     boolean isAhead = offset > backlog.bookmark();
-    if (search.hasFoundAny() && (isAhead || elsewhere.newestMs() > backlog.trail().newestMs())) {
+    if (!search.hasFoundAny()) {
+      backlog.watchFor(elsewhere, extent.end());
+    } else if (isAhead || elsewhere.newestMs() > backlog.trail().newestMs()) {
       ReadTrail there = isAhead ? search.trailThere() : search.trailThere().withoutMarks();
       backlog.goTo(Math.max(offset, backlog.bookmark()), there, Long.MAX_VALUE);
       tell(extent, search, "mirrors a topic that it has read");

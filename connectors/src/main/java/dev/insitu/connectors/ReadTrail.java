@@ -26,6 +26,9 @@ record ReadTrail(List<Mark> marks, long newestMs, long doubtedUntilMs) {
 
   private static final long MINUTE_MS = 60_000;
 
+  /** After so long without a timestamp that may be right, those from the future count. */
+  private static final long QUIET_CLOCK_MS = 10 * MINUTE_MS;
+
   // A note is a slot's number and a value, packed into the halves of a PartitionHistory's note. The
   // lower half begins with the bits 110, unlike any epoch and any of the ReadEnds.
   private static final int TAG = 0b110;
@@ -61,18 +64,25 @@ record ReadTrail(List<Mark> marks, long newestMs, long doubtedUntilMs) {
     }
   }
 
-  /** A timestamp from the future does not count as the newest. */
+  /**
+   * A timestamp from the future counts as the newest only while all are, as under a producer whose
+   * clock is fast.
+   */
   ReadTrail after(List<ConsumerRecord<byte[], byte[]>> records, long nowMs) {
     List<Mark> all = new ArrayList<>(marks);
     Mark last = marks.isEmpty() ? Mark.START : marks.get(marks.size() - 1);
     long latestMs = newestMs;
+    long futureMs = nowMs + Time.EARLIEST_MS;
     for (int i = 0; i < records.size(); i++) {
       last = last.next(records.get(i));
-      long stampMs = last.timeMs() <= nowMs + Time.EARLIEST_MS ? last.timeMs() : 0;
-      if (stampMs / MINUTE_MS > latestMs / MINUTE_MS || i == records.size() - 1) {
+      boolean isAhead = last.timeMs() > futureMs;
+      boolean endsLead = !isAhead && latestMs > futureMs;
+      boolean hasRightClock = latestMs <= futureMs && latestMs > nowMs - QUIET_CLOCK_MS;
+      long stampMs = isAhead && hasRightClock ? 0 : last.timeMs();
+      if (endsLead || stampMs / MINUTE_MS > latestMs / MINUTE_MS || i == records.size() - 1) {
         all.add(last);
       }
-      latestMs = Math.max(latestMs, stampMs);
+      latestMs = Math.max(endsLead ? nowMs : latestMs, stampMs);
     }
     return new ReadTrail(thinned(all, latestMs), latestMs, hasDoubt(nowMs) ? doubtedUntilMs : 0);
   }
@@ -96,6 +106,11 @@ record ReadTrail(List<Mark> marks, long newestMs, long doubtedUntilMs) {
   /** Whether this can't be the last record that was read. */
   boolean endsOtherwiseThan(ConsumerRecord<byte[], byte[]> record) {
     return !marks.isEmpty() && !Mark.START.next(record).isSameRecordAs(marks.get(marks.size() - 1));
+  }
+
+  boolean hasMarkOf(ConsumerRecord<byte[], byte[]> record) {
+    return marks.stream()
+        .anyMatch(it -> it.timeMs() == record.timestamp() && it.isSameRecordAs(it.next(record)));
   }
 
   ReadTrail withoutMarks() {

@@ -60,6 +60,36 @@ class TrailSearchTest {
     }
   }
 
+  /** Each record is read as it is written, for up to three hours. */
+  @Test
+  void aWholeMirrorIsKnownThoughSomeOrAllProducersHaveFastClocks() {
+    for (int seed = 0; seed < 1_000; seed++) {
+      Random random = new Random(seed);
+      long fastMs = List.of(300_000L, 7_200_000L, 400 * 86_400_000L).get(seed % 3);
+      double fastShare = List.of(1.0, 0.9, 0.5, 0.02).get(seed % 4);
+      int read = 1 + random.nextInt(random.nextBoolean() ? 30 : 2_000);
+      List<Written> written = new ArrayList<>();
+      for (int id = 0; id < read + 5; id++) {
+        long aheadMs = random.nextDouble() < fastShare ? fastMs : 0;
+        written.add(new Written(id, NOW_MS + id * 5_000L + aheadMs));
+      }
+      var records = recordsOf(written);
+      ReadTrail trail = ReadTrail.NONE;
+      for (int id = 0; id < read; id++) {
+        trail = trail.after(records.subList(id, id + 1), NOW_MS + id * 5_000L);
+      }
+
+      TrailSearch search = new TrailSearch(trail);
+      var unused =
+          records.stream()
+              .dropWhile(it -> it.timestamp() < search.fromMs())
+              .allMatch(search::visit);
+
+      assertThat(search.isExact()).as("seed %d", seed).isTrue();
+      assertThat(search.offset(records.size())).as("seed %d", seed).isEqualTo(read);
+    }
+  }
+
   private static ReadTrail trailOf(List<Written> read, Random random) {
     ReadTrail trail = ReadTrail.NONE;
     for (var left = recordsOf(read); !left.isEmpty(); ) {

@@ -1,0 +1,20 @@
+# A mirror was saved twice if its producer's clock was fast, or it was filled late
+
+## How it showed
+
+A tester (a model) found it on real processes. With timestamps five minutes ahead, all records of a whole mirror were saved again. The late mirror was an expected failure in `KafkaSourceTest`.
+
+## Cause
+
+A timestamp from the future never counted in a `ReadTrail`, so nothing before the last record was proven or doubted. And a source looked for a mirror only when it started.
+
+## Fix
+
+Such timestamps count while no others come. The records before the first mark also count as read if its running checksum fits, or if it is over an hour old.
+A source that has found no mark of the earlier topic watches for them, and searches again when one comes.
+
+A mirror that changes partitions or times stays unknown. Only a fingerprint of every record could tell it, and that would take equal records of two topics for one.
+
+## Test
+
+`TrailSearchTest.aWholeMirrorIsKnownThoughSomeOrAllProducersHaveFastClocks`, and `KafkaSourceTest.aMirrorThatIsFilledOnlyAfterTheSwitchIsNotSavedAgain`.
