@@ -29,6 +29,7 @@ final class ModelSite implements AutoCloseable {
 
   volatile long nowMs = System.currentTimeMillis();
   volatile boolean losesAnswers;
+  volatile String streamName = "calls";
 
   /** It begins to lose its answers once it has so many events. */
   volatile int answeredEvents = Integer.MAX_VALUE;
@@ -79,7 +80,7 @@ final class ModelSite implements AutoCloseable {
             ? save(
                 exchange.getRequestHeaders().getFirst("Idempotency-Key"),
                 exchange.getRequestBody().readAllBytes())
-            : Map.of("streams", List.of(Map.of("text", stream)));
+            : Map.of("streams", List.of(Map.of("text", stream.replace("calls", streamName))));
     exchange.getResponseHeaders().set("Connection", "close");
     exchange.sendResponseHeaders((int) answer.getOrDefault("status", 200), 0);
     exchange.getResponseBody().write(Output.JSON.writeValueAsBytes(answer));

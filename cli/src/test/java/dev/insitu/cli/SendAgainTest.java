@@ -132,4 +132,46 @@ class SendAgainTest extends SendFixture {
       }
     }
   }
+
+  @Test
+  void aFileIsSavedInEachStreamThatItIsSentTo() throws IOException {
+    Path file = append("a.csv", HEADER + rows(0, 2));
+    for (String stream : List.of("calls", "bills", "calls", "bills")) {
+      site.streamName = stream;
+      site.send(file);
+    }
+
+    assertThat(site.numbers()).containsExactly(0, 1, 0, 1);
+  }
+
+  @Test
+  void aFileIsKnownByAFirstRowOfAnotherSite() throws IOException {
+    String top = "site," + HEADER + "s1," + rows(9, 10);
+    site.send("--only-site", "s0", append("a.csv", top + "s0," + rows(0, 1) + "s0," + rows(1, 2)));
+    site.send("--only-site", "s0", append("b.csv", top + "s0," + rows(1, 2) + "s0," + rows(2, 3)));
+
+    assertThat(site.numbers()).isEqualTo(upTo(3));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "a.csv.1"})
+  void aLastRowThatHasGrownIsKnownUnderAnyNameAndInAnyLine(String name) throws IOException {
+    site.send(append("a.csv", HEADER + rows(0, 4).strip()));
+    Run again = site.send(Files.writeString(in.resolve(name), HEADER + rows(0, 1) + rows(2, 3) + rows(30, 32)));
+
+    assertThat(site.numbers()).containsExactly(0, 1, 2, 3, 31);
+    assertThat(again.err()).contains("before its writer had finished it");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void equalRowsWithoutTimesDoNotMakeTwoFilesOne(boolean comeFirst) throws IOException {
+    String untimed = rows(100, 112).replace(Long.toString(site.nowMs), "");
+    for (String timed : List.of(rows(0, 20), rows(20, 40))) {
+      String text = HEADER + (comeFirst ? untimed + timed : timed + untimed);
+      site.send(Files.writeString(in.resolve("a.csv"), text));
+    }
+
+    assertThat(site.numbers()).hasSize(2 * (20 + 12));
+  }
 }

@@ -20,7 +20,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What writers and operators do to a followed file neither doubles, drops nor changes a row. */
 class WatchTest extends SendFixture {
@@ -242,9 +241,6 @@ class WatchTest extends SendFixture {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "send does not know the rows that --watch has sent",
-      withExceptions = AssertionError.class)
   void aFollowedFileThatIsAlsoSentByHandIsSavedOnce() throws Exception {
     Path file = append("a.csv", HEADER + rows(0, 3));
     watch(NEVER_SECONDS);
@@ -252,6 +248,38 @@ class WatchTest extends SendFixture {
     site.send(file);
 
     assertThat(site.numbers()).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFileIsSavedOnceIfItIsSentByHandWhileItsFollowerIsStopped() throws Exception {
+    append("a.csv", HEADER + rows(0, 3));
+    watch(NEVER_SECONDS);
+    assertSaved(3);
+    stopWatching();
+    Run byHand = site.send("--json", append("a.csv", rows(3, 6)));
+    assertThat(byHand.json().get("saved")).hasToString("{\"s0\":6}");
+    append("a.csv", rows(6, 9));
+    watch(NEVER_SECONDS);
+    assertSaved(9);
+
+    append("a.csv", rows(5, 6) + rows(9, 10));
+    TestCluster.await(() -> site.numbers().contains(9));
+    assertThat(site.numbers()).as("an equal row is another event").endsWith(5, 9);
+  }
+
+  @Test
+  void aFileAndALinkToItThatGoTogetherAreReadOnce() throws Exception {
+    Path file = append("a.csv", HEADER + rows(0, 20));
+    Files.createSymbolicLink(in.resolve("current"), file);
+    watch(NEVER_SECONDS);
+    assertSaved(20);
+    String rest = rows(20, 70);
+    append("a.csv", rest.substring(0, 3));
+    awaitRound();
+    append("a.csv", rest.substring(3));
+    Files.move(file, in.resolve("a.csv.1"));
+
+    assertSaved(70);
   }
 
   private void export(String text) throws IOException {

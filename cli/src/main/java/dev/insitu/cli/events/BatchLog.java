@@ -42,6 +42,11 @@ final class BatchLog {
     this.file = file;
   }
 
+  /** Changes as entries are added. */
+  String stamp() {
+    return file + " " + file.toFile().length();
+  }
+
   String siteName() throws IOException {
     return UTF_8.decode(Disk.read(file, 0, NAME_BYTES)).toString().trim();
   }

@@ -38,11 +38,13 @@ final class Courier implements AutoCloseable {
   private final Sites sites;
   private final Sites otherConnections;
   private final Ledger ledger;
+  private final SharedLogs shared;
   private final Output output;
   private final ExecutorService threads = Executors.newFixedThreadPool(2);
   private Future<?> underway = CompletableFuture.completedFuture(true);
 
-  Courier(Sites sites, Ledger ledger, Output output) {
+  Courier(Sites sites, Ledger ledger, SharedLogs shared, Output output) {
+    this.shared = shared;
     this.sites = sites.forAnotherThread();
     this.otherConnections = sites.forAnotherThread();
     this.ledger = ledger;
@@ -57,7 +59,8 @@ final class Courier implements AutoCloseable {
     }
   }
 
-  void deliver(Parcel parcel) throws IOException, InterruptedException {
+  void deliver(Parcel read) throws IOException, InterruptedException {
+    Parcel parcel = withoutSaved(read);
     byte[] encoded = Ledger.encode(parcel);
     await();
     underway =
@@ -66,6 +69,21 @@ final class Courier implements AutoCloseable {
               finish(ledger.begin(parcel, encoded));
               return true;
             });
+  }
+
+  private Parcel withoutSaved(Parcel parcel) throws InterruptedException {
+    while (true) {
+      try {
+        return shared.withoutSaved(parcel);
+      } catch (IOException unanswered) {
+        pauseAfter(unanswered);
+      }
+    }
+  }
+
+  private void pauseAfter(IOException unanswered) throws InterruptedException {
+    output.note("warning: " + Failures.describe(unanswered) + "; trying again");
+    Thread.sleep(RETRY_PAUSE_MS);
   }
 
   /** After this, the caller may use the ledger until the next delivery. */
@@ -135,20 +153,38 @@ final class Courier implements AutoCloseable {
               to,
               parcel.header(),
               parcel.id() + " " + from,
-              rejected::add,
+              listener(parcel.bookmark(), rejected),
               output::note);
       try {
-        shipment.remembering(ledger.sentBatches(), parcel.id() + " " + from);
+        shipment.remembering(ledger.sentBatches(), parcel.id() + " " + from, new FileTop(to));
         for (Row row : rows) {
           shipment.add(row);
         }
         shipment.flush();
         return rejected;
       } catch (IOException unanswered) {
-        output.note("warning: " + Failures.describe(unanswered) + "; trying again");
-        Thread.sleep(RETRY_PAUSE_MS);
+        pauseAfter(unanswered);
       }
     }
     return rows.stream().map(row -> row.rejected(IN_DOUBT)).toList();
+  }
+
+  private Shipment.Listener listener(Bookmark file, List<Reject> rejected) {
+    return new Shipment.Listener() {
+      @Override
+      public void onSending(String key, List<Destination.Held> batch) {
+        shared.onSending(file, key, batch);
+      }
+
+      @Override
+      public void onSaved(String site, long rows) {
+        shared.onSaved(file, site);
+      }
+
+      @Override
+      public void onRejected(Reject reject) {
+        rejected.add(reject);
+      }
+    };
   }
 }

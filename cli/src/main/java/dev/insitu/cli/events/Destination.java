@@ -16,7 +16,12 @@ final class Destination {
    * @param index counts the rows, of all sites, that leave together
    * @param reach a batch that begins with this row ends before that index
    */
-  record Held(Row row, long fingerprint, int index, int reach) {}
+  record Held(Row row, long fingerprint, int index, int reach) {
+    /** Whether its fingerprint has a time or a place in a parcel, and not only values. */
+    boolean isTelling() {
+      return row.timed() || fingerprint != row.fingerprint();
+    }
+  }
 
   final String site;
   final BatchColumns columns;

@@ -21,6 +21,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Follows a folder. Its files take turns, the oldest first, to give a parcel to the courier. */
@@ -57,6 +58,10 @@ final class FolderWatch implements Closeable {
   private OpenFile.Reading reading;
   private Map<String, FollowedFile> files = new LinkedHashMap<>();
   private final Map<FollowedFile, String> refusals = new HashMap<>();
+
+  /** Those that went in this round. One that is open is still read to its end. */
+  private List<FollowedFile> leaving = List.of();
+
   private boolean streamIsFresh;
   private Set<Bookmark> orphans = Set.of();
   private long sweptNanos = System.nanoTime();
@@ -82,7 +87,8 @@ final class FolderWatch implements Closeable {
     while (true) {
       long nextRoundNanos = System.nanoTime() + ROUND.toNanos();
       streamIsFresh = false;
-      for (FollowedFile gone : list()) {
+      leaving = list();
+      for (FollowedFile gone : leaving) {
         for (boolean more = true; more && gone.isOpen(); ) {
           more = step(gone);
         }
@@ -156,7 +162,7 @@ final class FolderWatch implements Closeable {
     }
     courier.deliver(parcel);
     refusals.remove(file);
-    for (FollowedFile other : files.values()) {
+    for (FollowedFile other : Stream.concat(files.values().stream(), leaving.stream()).toList()) {
       if (!other.equals(file) && other.start() == file.start()) {
         other.close();
       }

@@ -54,6 +54,7 @@ record RowMaker(Sites sites, @Nullable String onlySite, long shiftMs, boolean ch
       }
     }
     file.appendCells(text, checked);
-    return new Row(site, file.line(), timeMs, text.toString(), file.written());
+    long fingerprint = Fingerprints.of(timeMs + " " + file.content());
+    return new Row(site, file.line(), timeMs, text.toString(), file.written(), fingerprint);
   }
 }

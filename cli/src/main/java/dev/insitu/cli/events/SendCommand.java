@@ -128,7 +128,9 @@ public final class SendCommand implements Callable<Integer> {
       RowMaker maker =
           new RowMaker(new Sites(target, stream.name()), onlySite, shiftMs, rejects != null);
       SentFiles sent =
-          endNow ? SentFiles.none() : SentFiles.ofUser(System.getenv(), rejects, output::note);
+          endNow
+              ? SentFiles.none()
+              : SentFiles.ofUser(System.getenv(), rejects, output::note).withThoseOfFollowers();
       for (Path file : files) {
         tally.begin(Lines.nameOf(file));
         try (EventFile rows = EventFile.open(open(file), stream, form, output::note);
@@ -161,10 +163,12 @@ public final class SendCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     maker.checkHeader(rows);
     String header = RowMaker.headerOf(rows);
+    FileTop top = new FileTop(maker.sites());
     Shipment shipment =
         new Shipment(rows.lines().source(), maker.sites(), header, null, tally, output::note)
-            .remembering(sent, path);
-    Map<Long, SentFiles.UnendedRow> unended = sent.unendedRowsOf(path);
+            .remembering(sent, path, top);
+    Map<Long, SentFiles.UnendedRow> unended = Map.of();
+    long rowBefore = 0;
     for (long characters = 0; ; characters += rows.written().length() + 1) {
       progress.reach(characters >> 20);
       try {
@@ -172,17 +176,21 @@ public final class SendCommand implements Callable<Integer> {
           break;
         }
         Row row = maker.of(rows);
+        if (rows.hasTime() && top.add(rows)) {
+          unended = sent.unendedRowsOf(path, top.origin());
+        }
         if (row != null) {
           noteIfUntimed(row, rows);
-          SentFiles.UnendedRow cut = unended.get(row.line());
-          long fingerprint = Fingerprints.of(row.timeMs() + " " + rows.content());
+          SentFiles.UnendedRow cut = unended.getOrDefault(rowBefore, unended.get(row.line()));
           if (cut != null && cut.isStartOf(row)) {
             shipment.addGrown(row, cut);
-            continue;
-          } else if (rows.lines().isInLastLine() && row.timed()) {
-            sent.onUnended(path, row, fingerprint);
+          } else {
+            if (rows.lines().isInLastLine() && row.timed()) {
+              sent.onUnended(path, top.origin(), row, rowBefore);
+            }
+            shipment.add(row, row.fingerprint());
           }
-          shipment.add(row, fingerprint);
+          rowBefore = row.fingerprint();
         }
       } catch (TraceException.BadRow bad) {
         if (rejects == null) {
@@ -217,7 +225,8 @@ public final class SendCommand implements Callable<Integer> {
       streamName = stream.name();
       Sites sites = new Sites(target, stream.name());
       RowMaker maker = new RowMaker(sites, onlySite, 0, true);
-      try (Courier courier = new Courier(sites, ledger, output);
+      try (Courier courier =
+              new Courier(sites, ledger, new SharedLogs(sites, rejects, output::note), output);
           FolderWatch watch =
               new FolderWatch(
                   folder,

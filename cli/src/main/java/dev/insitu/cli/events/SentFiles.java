@@ -1,5 +1,6 @@
 package dev.insitu.cli.events;
 
+import java.util.HashMap;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -11,14 +12,15 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.function.IntToLongFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A folder with a {@link BatchLog} for each time that a file was lately sent to a site. */
@@ -26,26 +28,38 @@ final class SentFiles {
   /** A log is of no use once the sites have forgotten its keys. */
   private static final long KEPT_MS = 2 * Time.KEPT_MS;
 
+  private static final String FOLLOWERS = "followed";
   private static final int UNENDED_ROW_BYTES = 3 * Long.BYTES + Integer.BYTES;
   private static final Pattern NAME =
       Pattern.compile(
-          "\\d+-(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\d{1,18})-(\\p{XDigit}{16})-.+\\.batches");
+          "\\d+-(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\d{1,18})-(\\p{XDigit}{16})"
+              + "(?:-(\\p{XDigit}{16})-(\\p{XDigit}{16})-(\\d{1,18}))?-.+\\.batches");
 
   /**
    * One sending of one file.
    *
    * @param source the fingerprint of the file's path and its site
-   * @param firstRow the fingerprint of its first good row
+   * @param firstRow the fingerprint of the site's first row with a time
    * @param firstLine the line of that row
-   * @param firstText the fingerprint of that row as it was sent, without the columns left out
+   * @param firstText the fingerprint of the site's first row as it was sent, without the columns
+   *     left out
    */
-  record Sending(long source, long firstRow, long firstLine, long firstText, BatchLog log) {}
+  record Sending(
+      long source,
+      long firstRow,
+      long firstLine,
+      long firstText,
+      FileTop.Origin origin,
+      BatchLog log) {}
 
-  /** A last row without a line break, which its writer may not have finished. */
-  record UnendedRow(long line, long fingerprint, int length, long text) {
+  /**
+   * A last row without a line break, which its writer may not have finished.
+   *
+   * @param place its line, or the fingerprint of the row before it. It is noted under both.
+   */
+  record UnendedRow(long place, long fingerprint, int length, long text) {
     boolean isStartOf(Row row) {
-      return row.line() == line
-          && row.written().length() > length
+      return row.written().length() > length
           && Fingerprints.of(row.written().substring(0, length)) == text;
     }
   }
@@ -67,20 +81,52 @@ final class SentFiles {
       throw new IOException(folder + " can't be written");
     }
     for (Path file : Folders.list(folder)) {
-      Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
-      if (System.currentTimeMillis() - file.toFile().lastModified() > KEPT_MS) {
+      if (!file.endsWith(FOLLOWERS)
+          && System.currentTimeMillis() - file.toFile().lastModified() > KEPT_MS) {
         Files.deleteIfExists(file);
-      } else if (name.matches()) {
-        sent.sendings.add(
-            new Sending(
-                HexFormat.fromHexDigitsToLong(name.group(1)),
-                HexFormat.fromHexDigitsToLong(name.group(2)),
-                Long.parseLong(name.group(3)),
-                HexFormat.fromHexDigitsToLong(name.group(4)),
-                new BatchLog(file)));
+      } else {
+        sent.add(file);
       }
     }
     return sent;
+  }
+
+  private void add(Path file) {
+    Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
+    if (name.matches()) {
+      IntToLongFunction hex = group -> HexFormat.fromHexDigitsToLong(name.group(group));
+      sendings.add(
+          new Sending(
+              hex.applyAsLong(1),
+              hex.applyAsLong(2),
+              Long.parseLong(name.group(3)),
+              hex.applyAsLong(4),
+              name.group(5) == null
+                  ? FileTop.Origin.UNKNOWN
+                  : new FileTop.Origin(
+                      hex.applyAsLong(5), hex.applyAsLong(6), Long.parseLong(name.group(7))),
+              new BatchLog(file)));
+    }
+  }
+
+  /** Where senders that follow folders have their logs, of which there may be very many. */
+  SentFiles ofFollowers() throws IOException {
+    return folder == null ? none() : in(folder.resolve(FOLLOWERS));
+  }
+
+  SentFiles withThoseOfFollowers() throws IOException {
+    sendings.addAll(0, ofFollowers().all());
+    return this;
+  }
+
+  /** The sendings of one file that the folder has now. Nothing can be added to them. */
+  SentFiles readAgain(FileTop top) throws IOException {
+    SentFiles ofFile = none();
+    if (folder != null && Files.isReadable(folder)) {
+      Folders.list(folder).forEach(ofFile::add);
+      ofFile.sendings.removeIf(sending -> !top.isOf(sending.origin()));
+    }
+    return ofFile;
   }
 
   /** The user's own folder, or for a user without a home, one in the rejects folder. */
@@ -108,48 +154,60 @@ final class SentFiles {
     return sendings;
   }
 
-  /** Those that were sent from this path, by their lines. */
-  Map<Long, UnendedRow> unendedRowsOf(String path) throws IOException {
+  /** Those that were sent from this path, or from a file with this first row, by their places. */
+  Map<Long, UnendedRow> unendedRowsOf(String path, FileTop.Origin origin) throws IOException {
     Map<Long, UnendedRow> rows = new HashMap<>();
-    if (folder != null) {
-      ByteBuffer all = Disk.read(unendedRowsIn(folder, path), 0, Integer.MAX_VALUE);
+    for (Path file : filesOfUnendedRows(path, origin)) {
+      ByteBuffer all = Disk.read(file, 0, Integer.MAX_VALUE);
       while (all.remaining() >= UNENDED_ROW_BYTES) {
         UnendedRow row = new UnendedRow(all.getLong(), all.getLong(), all.getInt(), all.getLong());
-        rows.put(row.line(), row);
+ rows.put(row.place(), row);
       }
     }
     return rows;
   }
 
-  void onUnended(String path, Row row, long fingerprint) throws IOException {
-    if (folder != null) {
-      ByteBuffer entry = ByteBuffer.allocate(UNENDED_ROW_BYTES).putLong(row.line());
-      entry.putLong(fingerprint).putInt(row.written().length());
-      entry.putLong(Fingerprints.of(row.written()));
-      Files.write(unendedRowsIn(folder, path), entry.array(), CREATE, APPEND);
+  void onUnended(String path, FileTop.Origin origin, Row row, long rowBefore) throws IOException {
+    ByteBuffer entries = ByteBuffer.allocate(2 * UNENDED_ROW_BYTES);
+    for (long place : List.of(row.line(), rowBefore)) {
+      entries.putLong(place).putLong(row.fingerprint()).putInt(row.written().length());
+      entries.putLong(Fingerprints.of(row.written()));
+    }
+    for (Path file : filesOfUnendedRows(path, origin)) {
+      Files.write(file, entries.array(), CREATE, APPEND);
     }
   }
 
-  private static Path unendedRowsIn(Path folder, String path) {
-    return folder.resolve("%016x.unended".formatted(Fingerprints.of(path)));
+  private List<Path> filesOfUnendedRows(String path, FileTop.Origin origin) {
+    return folder == null
+        ? List.of()
+        : Stream.of(Fingerprints.of(path), origin.start())
+            .map("%016x.unended"::formatted)
+            .map(folder::resolve)
+            .toList();
   }
 
   /** Null if nothing is kept. */
-  @Nullable BatchLog begin(long source, long firstRow, long firstLine, long firstText) {
+  @Nullable BatchLog begin(
+      long source, long firstRow, long firstLine, long firstText, FileTop.Origin origin) throws IOException {
     if (folder == null) {
       return null;
     }
     String name =
-        "%d-%016x-%016x-%d-%016x-%s.batches"
+        "%d-%016x-%016x-%d-%016x-%016x-%016x-%d-%s.batches"
             .formatted(
                 System.currentTimeMillis(),
                 source,
                 firstRow,
                 firstLine,
                 firstText,
+                origin.stream(),
+                origin.start(),
+                origin.line(),
                 UUID.randomUUID());
     BatchLog log = new BatchLog(folder.resolve(name));
-    sendings.add(new Sending(source, firstRow, firstLine, firstText, log));
+    log.nameSite("");
+    sendings.add(new Sending(source, firstRow, firstLine, firstText, origin, log));
     return log;
   }
 }

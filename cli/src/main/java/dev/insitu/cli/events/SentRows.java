@@ -40,6 +40,7 @@ final class SentRows {
   }
 
   private final SentFiles files;
+  private final FileTop top;
   private final Sites sites;
   private final String site;
   private final long source;
@@ -62,8 +63,9 @@ final class SentRows {
   private boolean hasBegun;
   private @Nullable BatchLog log;
 
-  SentRows(SentFiles files, String path, Sites sites, String site) throws IOException {
+  SentRows(SentFiles files, String path, FileTop top, Sites sites, String site) throws IOException {
     this.files = files;
+    this.top = top;
     this.sites = sites;
     this.site = site;
     name = site;
@@ -72,19 +74,23 @@ final class SentRows {
     addresses = Fingerprints.of(sites.addresses());
   }
 
-  /** Looks at the file's next rows, and tells whether they show that its path was sent before. */
-  boolean recognizesPath(List<Held> rows) throws IOException {
+  /**
+   * Looks at the file's next rows, and tells whether they show that its path was sent before. Some
+   * must have times, and only those count, as the others may well be the same in two files.
+   */
+  boolean recognizesPath(List<Held> next) throws IOException {
+    List<Held> rows = next.stream().filter(Held::isTelling).toList();
     boolean isFirst = !hasBegun;
     if (isFirst) {
       hasBegun = true;
       recognize(rows);
       Held first = rows.get(0);
-      long text = Fingerprints.of(first.row().text());
-      if (files.all().stream()
+      long text = Fingerprints.of(next.get(0).row().text());
+      if (ofStream().stream()
           .anyMatch(it -> it.firstText() == text && it.firstRow() != first.fingerprint())) {
         salt = Long.toHexString(first.fingerprint());
       }
-      log = files.begin(source, first.fingerprint(), first.row().line(), text);
+      log = files.begin(source, first.fingerprint(), first.row().line(), text, top.origin());
       if (log != null) {
         log.nameSite(name);
       }
@@ -92,6 +98,10 @@ final class SentRows {
     return samePath
         || ((isFirst || rows.stream().anyMatch(held -> sampleOfPath.contains(held.fingerprint())))
             && sharesMostRows(rows));
+  }
+
+  private List<Sending> ofStream() {
+    return files.all().stream().filter(it -> !top.isForOtherStreamThan(it.origin())).toList();
   }
 
   void adoptPath() {
@@ -154,11 +164,13 @@ final class SentRows {
     rows.forEach(held -> lines.putIfAbsent(held.fingerprint(), held.row().line()));
     // A sending logs only what it added to the earlier ones from its path.
     LongSet sources = new LongOpenHashSet();
-    files.all().stream()
-        .filter(sending -> lines.get(sending.firstRow()) <= sending.firstLine())
+    ofStream().stream()
+        .filter(
+            sending ->
+                top.isOf(sending.origin()) || lines.get(sending.firstRow()) <= sending.firstLine())
         .forEach(sending -> sources.add(sending.source()));
     samePath = sources.contains(source);
-    for (Sending sending : files.all()) {
+    for (Sending sending : ofStream()) {
       if (sending.source() == source) {
         ofPath.addAll(sending.log().entries());
       } else if (sources.contains(sending.source())) {

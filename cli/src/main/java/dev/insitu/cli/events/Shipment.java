@@ -38,6 +38,8 @@ final class Shipment {
   interface Listener {
     default void onSaved(String site, long rows) {}
 
+    default void onSending(String key, List<Held> batch) {}
+
     void onRejected(Reject reject) throws IOException;
   }
 
@@ -57,6 +59,7 @@ final class Shipment {
   private final Map<Long, String> sentAs = new HashMap<>();
   private SentFiles sentFiles = SentFiles.none();
   private String path = "";
+  private FileTop top;
   private long heldCharacters;
   private int heldRows;
   private boolean sentBefore;
@@ -75,6 +78,7 @@ final class Shipment {
     this.source = source;
     this.sites = sites;
     this.header = header;
+    this.top = new FileTop(sites);
     this.parcel = parcel;
     this.listener = listener;
     this.notes = notes;
@@ -83,8 +87,9 @@ final class Shipment {
   }
 
   /** Has it log its batches, and pass over the rows that were saved from this path before. */
-  Shipment remembering(SentFiles sentFiles, String path) {
+  Shipment remembering(SentFiles sentFiles, String path, FileTop top) {
     this.sentFiles = sentFiles;
+    this.top = top;
     this.path = path;
     return this;
   }
@@ -103,7 +108,7 @@ final class Shipment {
               row.site(),
               new BatchColumns(header),
               new BatchKeys(sites.path() + header),
-              new SentRows(sentFiles, path, sites, row.site()));
+              new SentRows(sentFiles, path, top, sites, row.site()));
       destinations.put(row.site(), to);
     }
     to.add(row, fingerprint, heldRows);
@@ -273,6 +278,7 @@ final class Shipment {
     // Once rows or columns were left out, a later try could not rebuild this batch from its key.
     boolean irregular = to.oldestMs > Long.MIN_VALUE || !to.columns.cut(header).equals(header);
     to.sent.onSending(key, batch, parcel != null && irregular);
+    listener.onSending(key, batch);
     JsonNode receipt;
     try {
       receipt = sites.post(to.site, body.toString(), key);

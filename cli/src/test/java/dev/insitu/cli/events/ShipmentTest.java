@@ -89,7 +89,7 @@ class ShipmentTest {
     Shipment shipment =
         new Shipment("file", new Sites(target, "calls"), "n\n", null, tally, note -> {});
     for (int row = 1; row <= 5; row++) {
-      shipment.add(new Row("s0", row + 1, Row.UNTIMED, row + "\n", ""));
+      shipment.add(new Row("s0", row + 1, Row.UNTIMED, row + "\n", "", row));
     }
     shipment.flush();
     return tally.saved;
