@@ -311,7 +311,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The copy of alerts stopped for good without its position](copy-without-its-position.md)
 - [A leader without connectors stopped them under a green status](leader-without-connectors.md)
 - [A mirror was saved twice, and a restored Kafka stopped its source](mirrors-and-restored-kafka.md)
-- [A cut-off site dropped a new column of Kafka's records in silence](new-column-at-a-cut-off-site.md)
+- [A cut-off site dropped a new column of Kafka's records](new-column-at-a-cut-off-site.md)
+- [A mirror was saved twice if its producer's clock was fast, or it was filled late](mirror-of-a-fast-producer.md)
+- [A receiver that answers repeats with 409 stalled its webhook](webhook-that-refuses-repeats.md)
 - [A new partition that was out of reach showed no lag](new-partition-out-of-reach.md)
 - [A connector never asked for its OAuth token](oauth-never-asked.md)
 - [Records that began with `schema` or `payload` were dead letters](record-that-begins-like-an-envelope.md)
@@ -418,6 +420,12 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A copy of a followed file was saved again](copy-of-a-followed-file.md)
 - [An export with a new title was saved again](export-with-a-new-title.md)
 - [A file that was sent again had its rows doubled](file-sent-again.md)
+- [A file of several sites was doubled under a new name](file-of-several-sites.md)
+- [A file that was sent to a second stream was not saved](file-sent-to-a-second-stream.md)
+- [A half-written last row was saved twice after a rotation](cut-row-after-a-rotation.md)
+- [Rows without times were dropped from a later file](equal-rows-without-times.md)
+- [A link to a followed file doubled its last rows](link-to-a-followed-file.md)
+- [A followed file that was also sent by hand was doubled](followed-file-sent-by-hand.md)
 - [`send` dropped files that differed only in a left-out column](files-that-differ-in-a-left-out-column.md)
 - [Gzip files of several members lost or cut rows](gzip-members.md)
 - [A zone's name was misread](names-of-zones.md)

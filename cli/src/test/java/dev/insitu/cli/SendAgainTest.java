@@ -157,7 +157,9 @@ class SendAgainTest extends SendFixture {
   @ValueSource(strings = {"a.csv", "a.csv.1"})
   void aLastRowThatHasGrownIsKnownUnderAnyNameAndInAnyLine(String name) throws IOException {
     site.send(append("a.csv", HEADER + rows(0, 4).strip()));
-    Run again = site.send(Files.writeString(in.resolve(name), HEADER + rows(0, 1) + rows(2, 3) + rows(30, 32)));
+    Run again =
+        site.send(
+            Files.writeString(in.resolve(name), HEADER + rows(0, 1) + rows(2, 3) + rows(30, 32)));
 
     assertThat(site.numbers()).containsExactly(0, 1, 2, 3, 31);
     assertThat(again.err()).contains("before its writer had finished it");

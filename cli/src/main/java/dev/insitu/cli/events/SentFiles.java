@@ -1,6 +1,5 @@
 package dev.insitu.cli.events;
 
-import java.util.HashMap;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
@@ -12,6 +11,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -161,7 +161,7 @@ final class SentFiles {
       ByteBuffer all = Disk.read(file, 0, Integer.MAX_VALUE);
       while (all.remaining() >= UNENDED_ROW_BYTES) {
         UnendedRow row = new UnendedRow(all.getLong(), all.getLong(), all.getInt(), all.getLong());
- rows.put(row.place(), row);
+        rows.put(row.place(), row);
       }
     }
     return rows;
@@ -189,7 +189,8 @@ final class SentFiles {
 
   /** Null if nothing is kept. */
   @Nullable BatchLog begin(
-      long source, long firstRow, long firstLine, long firstText, FileTop.Origin origin) throws IOException {
+      long source, long firstRow, long firstLine, long firstText, FileTop.Origin origin)
+      throws IOException {
     if (folder == null) {
       return null;
     }
