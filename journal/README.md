@@ -334,6 +334,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The shadows' log was read from the alert log's first offset](shadow-log-began-at-the-wrong-offset.md)
 - [`insitu events` left out the rules on one stream](investigation-hid-rules-beside-a-join.md)
 - [A key was `clear` although a site had lost events of its window](key-was-clear-after-a-loss.md)
+- [The console took the empty key for all keys](console-took-the-empty-key-for-all.md)
+- [One failure of the provider ended a sign-in](provider-failure-ended-a-sign-in.md)
 - [A coordinator that is only busy loses its role](busy-coordinator-loses-its-role.md)
 - [Ceilings from a rule that had ended](ceilings-from-an-ended-rule.md)
 - [A checkpoint of the alert store lacked its latest writes](checkpoint-lacks-latest-writes.md)

@@ -49,6 +49,8 @@ final class Browser implements AutoCloseable {
             .launch(new BrowserType.LaunchOptions().setExecutablePath(chromium.get()))
             .newContext(
                 new com.microsoft.playwright.Browser.NewContextOptions()
+                    // Chromium can't be told of a test's own authority.
+                    .setIgnoreHTTPSErrors(true)
                     .setLocale("en-GB")
                     .setTimezoneId("Europe/Zagreb"));
     page = newTab();

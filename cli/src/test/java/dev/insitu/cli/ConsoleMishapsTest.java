@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import java.util.Map;
 import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -101,6 +102,27 @@ class ConsoleMishapsTest {
     assertThat(page.locator("#cases button")).hasCount(0);
     page.click("#cases-form .stray a");
     assertThat(page.locator("#cases a.row")).hasCount(1);
+  }
+
+  @Test
+  void theEmptyKeyIsAKeyLikeAnyOther() throws Exception {
+    caseOf("+100");
+    long id = pay("\"\",x,x,100", "", 1);
+    Map<String, String> shownByLink =
+        Map.of(
+            "Investigate this key", "#key-rules .pill.match",
+            "All its alerts", "#found a.row",
+            "All its cases", "#cases a.row");
+    shownByLink.forEach(
+        (link, shown) -> {
+          open("case?id=" + id);
+          page.click("a:text-is('" + link + "'):visible");
+          assertThat(page.locator(shown)).hasCount(1);
+        });
+
+    open("search?key=");
+    page.click("#search-form .stray a");
+    assertThat(page.locator("#found")).containsText("+100");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -106,27 +107,7 @@ final class SignInTour implements AutoCloseable {
     try (Browser browser =
         new Browser(url, provider.issuerUrl(ISSUER).toString(), "http://127.0.0.1:")) {
       Page page = browser.page;
-      // The provider's own form would fetch its fonts and styles from the internet.
-      page.route(
-          address -> address.contains("/authorize"),
-          route -> {
-            if (route.request().method().equals("GET")) {
-              route.fulfill(
-                  new com.microsoft.playwright.Route.FulfillOptions()
-                      .setContentType("text/html")
-                      .setBody(
-                          "<form method=post><input name=username value=7><input name=claims><button>Go</button></form>"));
-            } else {
-              route.resume();
-            }
-          });
-      browser.open("search");
-      page.locator("#single-sign-on").waitFor();
-      browser.photograph("single-sign-on");
-      page.locator("#single-sign-on").click();
-      signIn(page);
-      page.locator("#search-view").waitFor();
-      assertThat(page.url()).isEqualTo(url + "/#search");
+      signInToTheConsole(browser);
 
       Object first = page.evaluate("sessionStorage.token");
       page.reload();
@@ -155,6 +136,60 @@ final class SignInTour implements AutoCloseable {
         .contains("needs a token");
     assertThat(command(home, "logout", "--url", url).waitFor()).isZero();
     assertThat(outputOf(command(home, "rules", "list", "--url", url))).contains("needs a token");
+  }
+
+  void renewThroughAFailure(String url) throws IOException {
+    try (Browser browser = new Browser(url, provider.issuerUrl(ISSUER).toString())) {
+      Page page = browser.page;
+      signInToTheConsole(browser);
+      Object first = page.evaluate("sessionStorage.token");
+      AtomicInteger renewals = new AtomicInteger();
+      page.route(
+          "**/token",
+          route -> {
+            if (renewals.incrementAndGet() > 1) {
+              route.resume();
+              return;
+            }
+            route.fulfill(
+                new com.microsoft.playwright.Route.FulfillOptions()
+                    .setStatus(503)
+                    .setHeaders(Map.of("Access-Control-Allow-Origin", "*"))
+                    .setBody("{\"error\": \"temporarily_unavailable\"}"));
+          });
+
+      page.reload();
+      page.waitForCondition(() -> !first.equals(page.evaluate("sessionStorage.token")));
+
+      assertThat(renewals).hasValueGreaterThan(1);
+      assertThat(page.evaluate("import('/console/api.js').then(api => api.get('v1/me')).then(me => me.user)"))
+          .isEqualTo("iva@example.com");
+    }
+  }
+
+  private static void signInToTheConsole(Browser browser) throws IOException {
+    Page page = browser.page;
+      // The provider's own form would fetch its fonts and styles from the internet.
+      page.route(
+          address -> address.contains("/authorize"),
+          route -> {
+            if (route.request().method().equals("GET")) {
+              route.fulfill(
+                  new com.microsoft.playwright.Route.FulfillOptions()
+                      .setContentType("text/html")
+                      .setBody(
+                          "<form method=post><input name=username value=7><input name=claims><button>Go</button></form>"));
+            } else {
+              route.resume();
+            }
+          });
+      browser.open("search");
+      page.locator("#single-sign-on").waitFor();
+      browser.photograph("single-sign-on");
+      page.locator("#single-sign-on").click();
+      signIn(page);
+      page.locator("#search-view").waitFor();
+      assertThat(page.url()).isEqualTo(browser.address + "/#search");
   }
 
   private static void signIn(Page page) throws IOException {

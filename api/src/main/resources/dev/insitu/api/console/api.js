@@ -32,10 +32,13 @@ export async function exchange(method, path, body, limitMs = CALL_LIMIT_MS, head
 
 export const call = async (...request) => JSON.parse((await exchange(...request)).text, keepLongNumbers);
 
+/** The empty text is a key like any other. In all other parameters it stands for none. */
+export const namesKey = (parameter) => parameter === "key" || parameter === "value";
+
 /** A path or a page with those of the parameters that have a value. */
 export function address(path, params) {
   const query = Object.entries(params)
-    .filter(([, value]) => value !== undefined && value !== null && value !== "")
+    .filter(([name, value]) => value !== undefined && value !== null && (value !== "" || namesKey(name)))
     .map(([name, value]) => `${name}=${encodeURIComponent(value)}`);
   return query.length > 0 ? `${path}?${query.join("&")}` : path;
 }

@@ -1,5 +1,6 @@
 // Carries a form's fields to the parameters of an address and back, which are those of the API.
 
+import { namesKey } from "./api.js";
 import { html, link } from "./dom.js";
 import { day, preciseClock } from "./format.js";
 
@@ -37,6 +38,7 @@ export function fillForm(form, params) {
 
 function read(field) {
   const { given, value } = filled.get(field) ?? {};
+  if (!field.value && namesKey(field.name)) return given === "" ? given : undefined;
   return field.value && (field.value === value ? given : (KINDS[field.type] ?? TEXT).read(field.value));
 }
 
@@ -61,6 +63,10 @@ export const hasStrayMarks = (key) => Boolean(key) && key !== key.replace(STRAY,
 export function warnOfStrayMarks(form, page, params, name) {
   form.querySelector(".stray")?.remove();
   const key = params.get(name);
+  if (key === "") {
+    form.append(html("p", { class: "stray note" }, "This is about the empty key. ",
+      link(page, { ...Object.fromEntries(params), [name]: undefined }, "Leave the key out")));
+  }
   if (!hasStrayMarks(key)) return;
   const bare = key.replace(STRAY, "");
   form.append(html("p", { class: "stray bad", role: "alert" },

@@ -1,6 +1,6 @@
 // Signs in at the cluster's provider of OpenID Connect, by the authorization code flow with PKCE.
 
-import { get, patiently, token } from "./api.js";
+import { get, isPassing, patiently, token } from "./api.js";
 
 const RETRY_MS = 5000;
 const back = location.origin + location.pathname;
@@ -81,7 +81,7 @@ async function redeem(grant) {
     body: new URLSearchParams({ ...grant, client_id: provider.client_id }),
     signal: AbortSignal.timeout(2 * RETRY_MS),
   })
-    .then((response) => response.json())
+    .then((response) => (isPassing(response) || response.status >= 500 ? Promise.reject() : response.json()))
     .catch(() => Promise.reject({ status: 0, detail: `The provider does not answer, or does not allow the origin ${location.origin}.` }));
   // A renewal may lack an ID token. Coordinators take any JWT for this client.
   const isForUs = [claimsOf(answer.access_token).aud].flat().includes(provider.client_id);

@@ -208,29 +208,26 @@ public final class Nodes {
   }
 
   /** Asks all nodes at once, and returns the answers of those that give one. */
-  public List<String> textFromEach(String path) {
-    List<CompletableFuture<String>> answers =
-        urls.stream()
-            .map(
-                url ->
-                    http.sendAsync(request(url, path).build(), HttpResponse.BodyHandlers.ofString())
-                        .orTimeout(2 * CALL_LIMIT.toMillis(), MILLISECONDS)
-                        .handle(
-                            (response, failure) ->
-                                response != null && response.statusCode() == 200
-                                    ? response.body()
-                                    : ""))
-            .toList();
+  public List<String> textFromEach(String path) throws IOException {
+    List<CompletableFuture<String>> answers = new ArrayList<>();
+    for (String url : urls) {
+      answers.add(
+          http.sendAsync(request(url, path).build(), HttpResponse.BodyHandlers.ofString())
+              .orTimeout(2 * CALL_LIMIT.toMillis(), MILLISECONDS)
+              .handle(
+                  (response, failure) ->
+                      response != null && response.statusCode() == 200 ? response.body() : ""));
+    }
     return answers.stream().map(CompletableFuture::join).filter(text -> !text.isEmpty()).toList();
   }
 
-  private HttpRequest.Builder request(String url, String path) {
+  private HttpRequest.Builder request(String url, String path) throws IOException {
     try {
       return HttpRequest.newBuilder(URI.create(url + path))
           .timeout(CALL_LIMIT)
           .header("Authorization", "Bearer " + token.token());
     } catch (IOException failure) {
-      throw new UncheckedIOException(
+      throw new IOException(
           "the sign-in can't be renewed: " + failure.getMessage(), failure);
     }
   }

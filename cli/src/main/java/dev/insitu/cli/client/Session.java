@@ -1,5 +1,6 @@
 package dev.insitu.cli.client;
 
+import com.nimbusds.oauth2.sdk.http.HTTPResponse;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.nimbusds.jwt.JWT;
 import com.nimbusds.jwt.SignedJWT;
@@ -139,7 +140,11 @@ final class Session {
     request.setConnectTimeout(TIMEOUT_MS);
     request.setReadTimeout(TIMEOUT_MS);
     try {
-      TokenResponse response = OIDCTokenResponseParser.parse(request.send());
+      HTTPResponse answer = request.send();
+      if (answer.getStatusCode() >= 500 || answer.getStatusCode() == 429) {
+        throw new IOException("the provider answered " + answer.getStatusCode());
+      }
+      TokenResponse response = OIDCTokenResponseParser.parse(answer);
       if (!response.indicatesSuccess()) {
         throw new IllegalArgumentException(
             "the provider answered %s; run 'insitu login' again"

@@ -1,5 +1,6 @@
 package dev.insitu.cli.rules;
 
+import java.io.IOException;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
 import java.util.ArrayList;
@@ -24,7 +25,7 @@ record ByteShares(String counted, String source, List<Share> rules) {
   record Share(String rule, long bytes, double share) {}
 
   /** Each node counts what it has sent itself. One that does not answer is left out. */
-  static ByteShares ofCluster(Nodes nodes, List<String> rules) {
+  static ByteShares ofCluster(Nodes nodes, List<String> rules) throws IOException {
     Map<String, Double> bytes = new TreeMap<>();
     rules.forEach(rule -> bytes.put(rule, 0.0));
     List<String> readings = nodes.textFromEach("/metrics");

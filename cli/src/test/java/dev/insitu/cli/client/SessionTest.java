@@ -35,6 +35,7 @@ class SessionTest {
   private HttpServer provider;
   private volatile boolean renewsIdToken = true;
   private volatile long delayMs;
+  private final AtomicInteger outages = new AtomicInteger();
 
   /** Another command, which asks for the token once its input ends. */
   public static void main(String[] home) throws IOException {
@@ -70,6 +71,26 @@ class SessionTest {
   }
 
   @Test
+  void aCallOutlastsAPassingFailureOfTheProvider() throws Exception {
+    provider.createContext(
+        "/v1/me",
+        exchange ->
+            reply(exchange, 200, '"' + exchange.getRequestHeaders().getFirst("Authorization") + '"'));
+    String url = "http://127.0.0.1:" + provider.getAddress().getPort();
+    Nodes nodes = new Nodes(List.of(url, url), sessionIn(home.toString())::token, null);
+    outages.set(1);
+
+    assertThat(nodes.get("/v1/me").asText()).isEqualTo("Bearer " + jwt(1));
+  }
+
+  private static void reply(HttpExchange exchange, int status, String json) throws IOException {
+    exchange.getResponseHeaders().add("Content-Type", "application/json");
+    exchange.sendResponseHeaders(status, 0);
+    exchange.getResponseBody().write(json.getBytes(UTF_8));
+    exchange.close();
+  }
+
+  @Test
   void twoCommandsAtOnceRenewOnce() throws Exception {
     delayMs = 3_000;
     Process other =
@@ -97,6 +118,10 @@ class SessionTest {
   }
 
   private void grant(HttpExchange exchange) throws IOException {
+    if (outages.getAndDecrement() > 0) {
+      reply(exchange, 503, "{\"error\": \"temporarily_unavailable\"}");
+      return;
+    }
     int number = grants.getAndIncrement();
     boolean good =
         new String(exchange.getRequestBody().readAllBytes(), UTF_8)
@@ -111,12 +136,7 @@ class SessionTest {
       answer.put("id_token", jwt(number));
     }
     new CompletableFuture<>().completeOnTimeout("", delayMs, TimeUnit.MILLISECONDS).join();
-    exchange.getResponseHeaders().add("Content-Type", "application/json");
-    exchange.sendResponseHeaders(good ? 200 : 400, 0);
-    exchange
-        .getResponseBody()
-        .write((good ? answer.toString() : "{\"error\":\"invalid_grant\"}").getBytes(UTF_8));
-    exchange.close();
+    reply(exchange, good ? 200 : 400, good ? answer.toString() : "{\"error\":\"invalid_grant\"}");
   }
 
   private static String jwt(int number) {
