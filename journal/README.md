@@ -381,6 +381,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Python 3.13 refused every node](strict-tls-clients.md)
 - [Two backtests of a large sum killed a coordinator](tables-of-clients-evaluations.md)
 - [A standby held memory and disk that it did not need](standby-held-memory-and-disk.md)
+- [A body of nested JSON killed a coordinator](nested-json-killed-a-coordinator.md)
+- [A page of the audit trail killed two coordinators](audit-page-killed-coordinators.md)
 - [A test of deadlines failed by chance](tests-failed-by-chance.md)
 - [A test of allocations failed on some machines](fuzzer-shared-a-jvm.md)
 - [Two commands at once ended a sign-in](two-commands-renew-at-once.md)

@@ -31,7 +31,8 @@ class SignInOverHttpsTest {
     try (SignInTour signIn = new SignInTour();
         LocalCluster processes = LocalCluster.prepare(folder, spec, System.err::println)) {
       File file = new DeploymentFolder(folder).nodeFile("c0").toFile();
-      ObjectNode settings = ((ObjectNode) Output.JSON.readTree(file)).set("oidc", signIn.settings());
+      ObjectNode settings =
+          ((ObjectNode) Output.JSON.readTree(file)).set("oidc", signIn.settings());
       settings
           .putObject("https")
           .put("certificate", certified.nodeFile("c0").resolveSibling("https.pem").toString())
@@ -52,7 +53,8 @@ class SignInOverHttpsTest {
 
   private DeploymentFolder deploymentWithCertificates() throws IOException {
     HostList hosts =
-        new HostList(Files.writeString(root.resolve("hosts"), "site s0 a b c\nteam west 127.0.0.1"));
+        new HostList(
+            Files.writeString(root.resolve("hosts"), "site s0 a b c\nteam west 127.0.0.1"));
     DeploymentFolder folder = new DeploymentFolder(Files.createDirectory(root.resolve("other")));
     folder.createGuarded(TestCluster.RULES, Plan.EVEN, hosts.topology(500, 0), hosts.addresses());
     return folder;
@@ -60,7 +62,8 @@ class SignInOverHttpsTest {
 
   private static boolean serves(Nodes coordinator) throws InterruptedException {
     try {
-      return coordinator.get("/v1/sign-in").has("issuer") && coordinator.get("/v1/rules").has("rules");
+      return coordinator.get("/v1/sign-in").has("issuer")
+          && coordinator.get("/v1/rules").has("rules");
     } catch (IOException starting) {
       System.err.println(starting.getMessage());
       return false;

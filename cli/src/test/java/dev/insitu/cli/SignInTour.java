@@ -1,6 +1,5 @@
 package dev.insitu.cli;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -20,6 +19,7 @@ import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import no.nav.security.mock.oauth2.MockOAuth2Server;
 import no.nav.security.mock.oauth2.OAuth2Config;
@@ -162,34 +162,36 @@ final class SignInTour implements AutoCloseable {
       page.waitForCondition(() -> !first.equals(page.evaluate("sessionStorage.token")));
 
       assertThat(renewals).hasValueGreaterThan(1);
-      assertThat(page.evaluate("import('/console/api.js').then(api => api.get('v1/me')).then(me => me.user)"))
+      assertThat(
+              page.evaluate(
+                  "import('/console/api.js').then(api => api.get('v1/me')).then(me => me.user)"))
           .isEqualTo("iva@example.com");
     }
   }
 
   private static void signInToTheConsole(Browser browser) throws IOException {
     Page page = browser.page;
-      // The provider's own form would fetch its fonts and styles from the internet.
-      page.route(
-          address -> address.contains("/authorize"),
-          route -> {
-            if (route.request().method().equals("GET")) {
-              route.fulfill(
-                  new com.microsoft.playwright.Route.FulfillOptions()
-                      .setContentType("text/html")
-                      .setBody(
-                          "<form method=post><input name=username value=7><input name=claims><button>Go</button></form>"));
-            } else {
-              route.resume();
-            }
-          });
-      browser.open("search");
-      page.locator("#single-sign-on").waitFor();
-      browser.photograph("single-sign-on");
-      page.locator("#single-sign-on").click();
-      signIn(page);
-      page.locator("#search-view").waitFor();
-      assertThat(page.url()).isEqualTo(browser.address + "/#search");
+    // The provider's own form would fetch its fonts and styles from the internet.
+    page.route(
+        address -> address.contains("/authorize"),
+        route -> {
+          if (route.request().method().equals("GET")) {
+            route.fulfill(
+                new com.microsoft.playwright.Route.FulfillOptions()
+                    .setContentType("text/html")
+                    .setBody(
+                        "<form method=post><input name=username value=7><input name=claims><button>Go</button></form>"));
+          } else {
+            route.resume();
+          }
+        });
+    browser.open("search");
+    page.locator("#single-sign-on").waitFor();
+    browser.photograph("single-sign-on");
+    page.locator("#single-sign-on").click();
+    signIn(page);
+    page.locator("#search-view").waitFor();
+    assertThat(page.url()).isEqualTo(browser.address + "/#search");
   }
 
   private static void signIn(Page page) throws IOException {

@@ -1,6 +1,8 @@
 package dev.insitu.api.routes;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,19 +14,27 @@ import java.util.Set;
 
 /** Reads a request's body that is one small JSON object. */
 final class JsonBody {
+  /** A tree takes about fifty times the bytes of its brackets, so few of those are read. */
+  private static final StreamReadConstraints SMALL =
+      StreamReadConstraints.builder().maxTokenCount(1_000).build();
+
   private static final ObjectMapper STRICT =
-      new ObjectMapper()
+      new ObjectMapper(JsonFactory.builder().streamReadConstraints(SMALL).build())
           .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
           .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
 
   private JsonBody() {}
 
-  /** An empty body has no fields. Anything else but an object is refused with these words. */
   static Set<Map.Entry<String, JsonNode>> fieldsOf(Request request, String expected) {
+    return of(request.body(), expected).properties();
+  }
+
+  /** An empty body has no fields. Anything else but an object is refused with these words. */
+  static JsonNode of(byte[] bytes, String expected) {
     try {
-      JsonNode body = STRICT.readTree(request.body());
+      JsonNode body = STRICT.readTree(bytes);
       if (body.isObject() || body.isMissingNode()) {
-        return body.properties();
+        return body;
       }
     } catch (IOException malformed) {
       throw Problem.badRequest(expected);

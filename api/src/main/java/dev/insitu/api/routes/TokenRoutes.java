@@ -3,9 +3,7 @@ package dev.insitu.api.routes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -26,11 +24,6 @@ final class TokenRoutes {
   private static final String BODY =
       "send a JSON object with the texts user and role, and perhaps site and sha256";
   private static final Pattern USER = Pattern.compile("[\\p{L}\\p{N}][\\p{L}\\p{N}._@+'-]{0,127}");
-  private static final ObjectMapper STRICT =
-      new ObjectMapper()
-          .enable(
-              DeserializationFeature.FAIL_ON_TRAILING_TOKENS,
-              DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY);
 
   private final TokensApi tokens;
 
@@ -91,19 +84,15 @@ final class TokenRoutes {
 
   /** A site that was misspelt or left empty must not make a token that is good everywhere. */
   private static JsonNode bodyOf(Request request) {
-    try {
-      JsonNode body = STRICT.readTree(request.body());
-      if (body.isObject()
-          && body.properties().stream()
-              .allMatch(
-                  it ->
-                      FIELDS.contains(it.getKey())
-                          && it.getValue().isTextual()
-                          && !it.getValue().asText().isEmpty())) {
-        return body;
-      }
-    } catch (IOException malformed) {
-      throw Problem.badRequest(BODY);
+    JsonNode body = JsonBody.of(request.body(), BODY);
+    if (body.isObject()
+        && body.properties().stream()
+            .allMatch(
+                it ->
+                    FIELDS.contains(it.getKey())
+                        && it.getValue().isTextual()
+                        && !it.getValue().asText().isEmpty())) {
+      return body;
     }
     throw Problem.badRequest(BODY + "; none may be empty");
   }

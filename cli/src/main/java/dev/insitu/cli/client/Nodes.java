@@ -227,8 +227,7 @@ public final class Nodes {
           .timeout(CALL_LIMIT)
           .header("Authorization", "Bearer " + token.token());
     } catch (IOException failure) {
-      throw new IOException(
-          "the sign-in can't be renewed: " + failure.getMessage(), failure);
+      throw new IOException("the sign-in can't be renewed: " + failure.getMessage(), failure);
     }
   }
 

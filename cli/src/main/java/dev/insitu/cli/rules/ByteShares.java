@@ -1,8 +1,8 @@
 package dev.insitu.cli.rules;
 
-import java.io.IOException;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -75,7 +75,8 @@ class SessionTest {
     provider.createContext(
         "/v1/me",
         exchange ->
-            reply(exchange, 200, '"' + exchange.getRequestHeaders().getFirst("Authorization") + '"'));
+            reply(
+                exchange, 200, '"' + exchange.getRequestHeaders().getFirst("Authorization") + '"'));
     String url = "http://127.0.0.1:" + provider.getAddress().getPort();
     Nodes nodes = new Nodes(List.of(url, url), sessionIn(home.toString())::token, null);
     outages.set(1);

@@ -22,6 +22,11 @@ public final class AuditTrail implements StateHandler {
   /** A page ends after so many records, however few of them have matched. */
   static final int MOST_READ = 100_000;
 
+  /**
+   * It also ends with the record that takes it past this size. One can hold a rule's whole text.
+   */
+  static final int PAGE_BYTES = 1 << 20;
+
   /** A record's place in the trail. */
   public record Cursor(long atMs, long serial) {
     /** The place just ahead of all records of this instant. */
@@ -79,6 +84,7 @@ public final class AuditTrail implements StateHandler {
     private Optional<Cursor> next = Optional.empty();
     private Cursor last;
     private int read;
+    private int bytes;
 
     Scan(Search search) {
       this.search = search;
@@ -86,10 +92,11 @@ public final class AuditTrail implements StateHandler {
     }
 
     boolean take(AuditRecord record) {
-      if (found.size() == search.limit() || read++ == MOST_READ) {
+      if (found.size() == search.limit() || bytes >= PAGE_BYTES || read++ == MOST_READ) {
         next = Optional.of(last);
       } else if (search.wanted().test(record)) {
         found.add(record);
+        bytes += record.getSerializedSize();
       }
       last = Cursor.of(record);
       return next.isEmpty();

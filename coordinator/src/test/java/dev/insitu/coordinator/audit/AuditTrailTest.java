@@ -17,6 +17,24 @@ import org.junit.jupiter.api.Test;
 
 class AuditTrailTest {
   @Test
+  void aPageOfLargeRecordsEndsEarly() {
+    KeyValueStore store = new InMemoryStore();
+    KeyValueStore.Batch batch = new KeyValueStore.Batch();
+    String detail = "x".repeat(AuditTrail.PAGE_BYTES / 16);
+    for (long atMs = 1; atMs <= 100; atMs++) {
+      AuditTrail.add(batch, AuditRecord.newBuilder().setAtMs(atMs).setDetail(detail).build());
+    }
+    store.write(batch);
+
+    AuditTrail.Page page =
+        new AuditTrail(store)
+            .search(new AuditTrail.Search(AuditTrail.Cursor.aheadOf(100), 0, record -> true, 1000));
+
+    assertThat(page.records()).hasSize(16);
+    assertThat(page.next()).contains(new AuditTrail.Cursor(85, 0));
+  }
+
+  @Test
   void pagesShowEachMatchOnceHoweverRareAndHoweverOftenItWasLogged() {
     KeyValueStore store = new InMemoryStore();
     AuditTrail trail = new AuditTrail(store);
