@@ -13,6 +13,7 @@ import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.SavedEvent;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -186,15 +187,16 @@ class LostSiteLogTest {
 
   /** A known issue where the machines' memory is gone too: see journal/rollback-in-place.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(withExceptions = KnownBug.class)
   void aRollbackOfTheLastMomentBeforeAStopIsNoticed() {
     stage.pass(200);
     int copy = member().log.length();
-    stage.call("s2", 1, 0.1);
-    stage.pass(50);
+    Receipt.Saved lost = receiptAfter(50);
     restart(member().log::restore, copy, 1_000);
 
-    assertThat(member().site().entryToAcceptLoss()).isPresent();
+    assertThat(read(0)).doesNotContain(lost.firstSeq());
+    assertThat(stage.gaps()).isEmpty();
+    KnownBug.breaks(() -> assertThat(member().site().entryToAcceptLoss()).isPresent());
   }
 
   /** No coordinator has heard of the batch, so only its receipt can show it. */

@@ -15,6 +15,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
@@ -77,7 +78,7 @@ class RestoredLogTest {
    * knew of the first hit, and the second is a match as far as anyone else can tell.
    */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(withExceptions = KnownBug.class)
   void quietHoldsAcrossEmptiedDisksWhileTheSiteOfTheFirstHitIsCutOff() {
     stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 10 MINUTES;"));
     stage.call("s2", 2, 0.9);
@@ -90,7 +91,10 @@ class RestoredLogTest {
     stage.heal("s2");
     stage.pass(10_000);
 
-    assertThat(ids()).isSubsetOf(before);
+    assertThat(before).hasSize(1);
+    assertThat(matches()).containsExactly("busy +1");
+    assertThat(stage.gaps()).extracting(Command.Gap::site).containsExactly(Command.Gap.ALL_SITES);
+    KnownBug.breaks(() -> assertThat(ids()).isSubsetOf(before));
   }
 
   @Test
