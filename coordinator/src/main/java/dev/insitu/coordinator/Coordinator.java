@@ -3,6 +3,7 @@ package dev.insitu.coordinator;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.catalog.CatalogSigner;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.gateway.SiteListing;
 import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.liveness.ClusterView;
@@ -31,6 +32,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -68,6 +70,7 @@ public final class Coordinator {
   private boolean relisted;
 
   private PieceLimits limits = PieceLimits.USUAL;
+  private Consumer<KeySnapshot> audit = key -> {};
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
   private boolean ready;
@@ -107,11 +110,16 @@ public final class Coordinator {
             node, network, this::send, alertLog, proposer, workers, memory, liveness, bootstrap),
         sited,
         limits,
+        audit,
         first);
   }
 
-  /** For a simulation: makes it work in smaller pieces. Call it before anything else. */
-  public void useTestLimits(PieceLimits lower) {
+  /**
+   * For a simulation: makes it work in smaller pieces, and show each key that it evaluates. Call it
+   * before anything else.
+   */
+  public void useTestLimits(PieceLimits lower, Consumer<KeySnapshot> onEvaluated) {
+    audit = onEvaluated;
     limits = lower;
     pipeline = newPipeline(topology, view);
   }

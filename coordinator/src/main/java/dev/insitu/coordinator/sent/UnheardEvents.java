@@ -28,6 +28,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +52,7 @@ public final class UnheardEvents {
   private final AlertLogStateMachine alertLog;
   private final SentLog log;
   private final SiteIds sites;
+  private final Consumer<KeySnapshot> audit;
   private final Object2ObjectLinkedOpenHashMap<String, KeyTrace> longTraces =
       new Object2ObjectLinkedOpenHashMap<>(0);
 
@@ -66,6 +68,7 @@ public final class UnheardEvents {
     this.alertLog = environment.alertLog();
     this.log = alertLog.sent();
     this.sites = environment.sites();
+    this.audit = environment.audit();
     this.view = new IndexView(shard, keying, log);
   }
 
@@ -105,6 +108,7 @@ public final class UnheardEvents {
     List<PushedEvent> recovered =
         trace == null ? List.of() : lacking(trace, state, rule, span, context);
     KeySnapshot known = KeySnapshot.of(state, rule, span, recovered, context);
+    audit.accept(known);
     List<Mark> marks =
         trace == null
             ? List.of()

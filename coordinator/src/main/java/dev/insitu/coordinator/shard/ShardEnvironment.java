@@ -2,6 +2,7 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.memory.MemoryBudget;
@@ -18,7 +19,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** What all shards of a coordinator share. Every part of it is safe for concurrent use. */
+/**
+ * What all shards of a coordinator share. Every part of it is safe for concurrent use.
+ *
+ * @param audit lets a simulation see each key as it is evaluated
+ */
 public record ShardEnvironment(
     SiteIds sites,
     AlertLogStateMachine alertLog,
@@ -26,6 +31,7 @@ public record ShardEnvironment(
     Workers workers,
     MemoryBudget memory,
     PieceLimits limits,
+    Consumer<KeySnapshot> audit,
     Consumer<ShardOutput> output) {
 
   public ShardEnvironment(
@@ -35,7 +41,7 @@ public record ShardEnvironment(
       Workers workers,
       MemoryBudget memory,
       Consumer<ShardOutput> output) {
-    this(sites, alertLog, proposer, workers, memory, PieceLimits.USUAL, output);
+    this(sites, alertLog, proposer, workers, memory, PieceLimits.USUAL, key -> {}, output);
   }
 
   /**

@@ -69,7 +69,8 @@ public final class CoordinatorMachine extends Machine implements Workers {
   void boot() {
     proposer = newProposer();
     coordinator = newCoordinator();
-    coordinator.useTestLimits(world.pieceLimits);
+    coordinator.useTestLimits(
+        world.pieceLimits, world.audit == null ? key -> {} : world.audit::onEvaluated);
     poll();
   }
 
@@ -121,6 +122,14 @@ public final class CoordinatorMachine extends Machine implements Workers {
   }
 
   private void applyToState(long index, byte[] entry) {
+    if (world.audit == null) {
+      applyOrFail(index, entry);
+    } else {
+      world.audit.apply(this, (int) index, entry, () -> applyOrFail(index, entry));
+    }
+  }
+
+  private void applyOrFail(long index, byte[] entry) {
     List<RuntimeException> failures = coordinator.alertLog().apply(index, entry);
     if (!failures.isEmpty()) {
       // A node would skip the command, but here a bug must show.

@@ -24,6 +24,7 @@ public final class SiteMachine extends Machine {
   private Site site;
   private long probingUntilMs = Long.MIN_VALUE;
   private boolean retrying;
+  private boolean isAudited;
   private long chargedUnits;
   private boolean hasRoomForRules = true;
   private OptionalDouble mostRulePace = OptionalDouble.empty();
@@ -79,6 +80,7 @@ public final class SiteMachine extends Machine {
     mostRulePace.ifPresent(this::setMostRulePace);
     setRoomForRules(hasRoomForRules);
     site.useTestLimits(world.workLimits, world.breaches);
+    isAudited = world.breaches != null;
     retrying = false;
     Processor processor = processor();
     if (processor == null) {
@@ -123,7 +125,12 @@ public final class SiteMachine extends Machine {
       site.onEntriesLost();
       return entry;
     }
-    return site.apply(index, entry);
+    byte[] result = site.apply(index, entry);
+    if (site.nextSeq() > world.mostAuditedEvents && isAudited) {
+      isAudited = false;
+      site.useTestLimits(world.workLimits, null);
+    }
+    return result;
   }
 
   @Override

@@ -13,11 +13,13 @@ import dev.insitu.site.WorkLimits;
 import dev.insitu.site.lane.FloodLimits;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -81,8 +83,22 @@ public final class World {
   /** The sites' quota goes by this if the coordinators' budget is smaller. */
   public long leastQuotaBytes = MemoryBudget.LEAST_QUOTA_BYTES;
 
-  /** If it is set before the start, the sites audit their invariant and tell it of each breach. */
+  /**
+   * If it is set before the start, sites and coordinators are audited, and it is told of each
+   * breach.
+   */
   public @Nullable Consumer<String> breaches;
+
+  /** A site is audited until it has saved so many events, as that takes quadratic time. */
+  public long mostAuditedEvents = Long.MAX_VALUE;
+
+  /** The sites whose messages are forged, so that their events may come twice. */
+  public final Set<String> liars = new HashSet<>();
+
+  @Nullable CoordinatorAudit audit;
+
+  /** Their machines run on, but get no new batches. */
+  final Set<String> removedSites = new HashSet<>();
 
   /** How many events of one key a coordinator holds, or 0 to go by the budget. */
   public int eventsOfOneKey;
@@ -205,7 +221,23 @@ public final class World {
     return machines.values();
   }
 
+  /**
+   * Makes each breach end the run. The error is thrown by the timeline, since a future's callback
+   * would swallow it.
+   */
+  public void failOnBreach() {
+    mostAuditedEvents = 600;
+    breaches =
+        breach ->
+            timeline.after(
+                0,
+                () -> {
+                  throw new AssertionError(breach);
+                });
+  }
+
   public void start() {
+    audit = breaches == null ? null : new CoordinatorAudit(liars, breaches);
     machines().forEach(Machine::start);
   }
 }

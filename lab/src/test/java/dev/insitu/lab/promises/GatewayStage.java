@@ -73,6 +73,7 @@ public final class GatewayStage {
             false,
             new Hardware(1, 10, List.of(60, 90, 120), 4, 1, false),
             1);
+    world.failOnBreach();
     settings.accept(world);
     world.reader =
         (coordinator, offset, record) -> {

@@ -76,6 +76,7 @@ public final class Stage {
           records.put(offset, record);
           servedMs.putIfAbsent(record, world.machine(coordinator).nowMs());
         };
+    world.failOnBreach();
     settings.accept(world);
     world.start();
     world.timeline.runUntil(0);

@@ -67,6 +67,8 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
     for (RuntimeException failure : state.apply(index, entry)) {
       LOG.error(
           "A command in entry {} can't be applied, so all coordinators skip it", index, failure);
+      // Tests run with assertions, and must not pass over this.
+      assert false : failure;
     }
   }
 

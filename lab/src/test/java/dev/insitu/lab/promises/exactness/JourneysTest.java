@@ -43,7 +43,10 @@ class JourneysTest {
           CREATE RULE too_fast ON calls PARTITION BY caller WITHIN 2 MINUTES PATTERN (a b)
           DEFINE b AS b.site <> a.site AND ABS(b.km - a.km) > 30 + (b.time - a.time) / 1000;""",
           1,
-          world -> world.breaches = breaches::add);
+          world -> {
+            world.breaches = breaches::add;
+            world.mostAuditedEvents = Long.MAX_VALUE;
+          });
 
   @BeforeEach
   void learnTheRanges() {

@@ -53,7 +53,8 @@ class TakenBackPushesTest {
             RULES.formatted(need, need, need),
             1 + random.nextInt(2),
             world -> {
-              world.breaches = crowd * instants <= 600 ? breaches::add : null;
+              world.breaches = breaches::add;
+              world.mostAuditedEvents = crowd * instants <= 600 ? Long.MAX_VALUE : 0;
               if (random.nextInt(3) == 0) {
                 world.workLimits = new WorkLimits(16, 64, 50_000, 40);
                 story.add("tiny");

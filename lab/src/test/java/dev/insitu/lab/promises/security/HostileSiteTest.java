@@ -51,7 +51,7 @@ class HostileSiteTest {
           WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.6;
           """;
 
-  private final Stage stage = new Stage(RULES);
+  private final Stage stage = new Stage(RULES, 1, world -> world.liars.add("s0"));
   private final List<Message.Scan> scans = new ArrayList<>();
   private Random random = new Random(0);
   private boolean orderly;

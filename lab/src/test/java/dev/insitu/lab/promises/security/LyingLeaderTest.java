@@ -16,6 +16,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.testing.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -154,7 +155,7 @@ class LyingLeaderTest {
   @Test
   @ExpectedToFail(
       value = "A site that claims a part in a key may be pacing its answers, and is waited for",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aSiteThatAnswersEachPullWithAClaimIsLeftOut() {
     begin(2);
     lieWithAnAllowance(
@@ -169,7 +170,10 @@ class LyingLeaderTest {
     saveMatch("+9");
     stage.pass(PATIENCE_MS);
 
-    assertThat(delayMs("busy", "+9")).isLessThan(PATIENCE_MS);
+    assertThat(delayMs("elsewhere", "+9")).isLessThan(2_000);
+    assertThat(stage.active().coordinator().unreachable()).isSubsetOf("s0");
+    assertThat(stage.gaps()).isEmpty();
+    KnownBug.breaks(() -> assertThat(delayMs("busy", "+9")).isLessThan(PATIENCE_MS));
   }
 
   private void lieWithAnAllowance(Function<Statement.Limit, List<Statement>> answer) {
@@ -253,7 +257,7 @@ class LyingLeaderTest {
 
   private void begin(long seed) {
     random = new Random(seed * 7919 + 1);
-    stage = new Stage(RULES, 1 + random.nextInt(2));
+    stage = new Stage(RULES, 1 + random.nextInt(2), world -> world.liars.add("s0"));
     forger = new Forger(random, this::nowMs, WORDS);
     stage.pass(2_000);
     liar =

@@ -101,6 +101,7 @@ class StolenMemberTest {
   }
 
   private void lieThroughAnOutage(SiteMachine liar, int firstTurn, boolean takeover) {
+    stage.world.liars.add(liar.location);
     List<SiteMachine> others =
         stage.world.sites.get("s0").stream().filter(it -> it != liar).toList();
     List<Message.Scan> scans = new ArrayList<>();
