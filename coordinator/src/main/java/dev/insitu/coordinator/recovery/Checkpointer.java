@@ -11,11 +11,13 @@ import dev.insitu.protocol.message.SiteCommands.Checkpoint;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link Checkpoint} of this coordinator's shards to the log every few seconds. Its age
- * decides only how much the next owner replays, and never a deadline.
+ * decides only how much the next owner replays, and never a deadline. A shard that has caught up with an old one gets the next within a second.
  */
 public final class Checkpointer {
   private static final long INTERVAL_MS = 10_000;
@@ -36,11 +38,16 @@ public final class Checkpointer {
 
   private final Topology topology;
   private final AlertProposer proposer;
+  private final IntFunction<Checkpoint> logged;
   private final SiteStreams streams;
   private final ShardDispatcher dispatcher;
   private long number;
   private long begunMs;
+  private long regularMs;
   private long statementsBefore;
+
+  /** Whether this round is only for the shards that have just caught up. */
+  private boolean isEarly;
 
   /** The shards whose parts are yet to come. */
   private long awaited;
@@ -54,36 +61,59 @@ public final class Checkpointer {
   private AlertProposer.@Nullable Ticket ticket;
 
   public Checkpointer(
-      Topology topology, AlertProposer proposer, SiteStreams streams, ShardDispatcher dispatcher) {
+      Topology topology, AlertProposer proposer, IntFunction<Checkpoint> logged, SiteStreams streams, ShardDispatcher dispatcher) {
     this.topology = topology;
     this.proposer = proposer;
+    this.logged = logged;
     this.streams = streams;
     this.dispatcher = dispatcher;
   }
 
   /** Call it about once a second, when the shards have just been given all that was received. */
   public void poll(long nowMs) {
-    boolean busy = dispatcher.statements() - statementsBefore >= MANY_STATEMENTS;
     if (dispatcher.owned() == Shards.NONE
         || awaited != Shards.NONE
-        || ticket != null && !ticket.isDone()
-        || Math.abs(nowMs - begunMs) < (busy ? LEAST_INTERVAL_MS : INTERVAL_MS)) {
+        || ticket != null && !ticket.isDone()) {
       return;
+    }
+    boolean busy = dispatcher.statements() - statementsBefore >= MANY_STATEMENTS;
+    isEarly = Math.abs(nowMs - regularMs) < (busy ? LEAST_INTERVAL_MS : INTERVAL_MS);
+    if (!isEarly) {
+      regularMs = nowMs;
+      statementsBefore = dispatcher.statements();
     }
     number++;
     begunMs = nowMs;
-    statementsBefore = dispatcher.statements();
-    awaited = dispatcher.owned();
+    awaited = isEarly ? loadedButBehind(nowMs) : dispatcher.owned();
     gathered.clear();
     long latestBeat = topology.beatOf(nowMs) - LAG_BEATS;
     Shards.forEach(
         awaited, shard -> dispatcher.shard(shard).checkpoint(number, received(shard, latestBeat)));
   }
 
+  /** The work of their load would be lost with this owner. */
+  private long loadedButBehind(long nowMs) {
+    long loaded = dispatcher.owned() & ~streams.loading() & ~streams.replaying();
+    long oldBeat = topology.beatOf(nowMs - 2 * INTERVAL_MS);
+    return IntStream.range(0, Shards.COUNT)
+        .filter(shard -> Shards.contains(loaded, shard) && logged.apply(shard).beat() < oldBeat)
+        .mapToLong(Shards::only)
+        .sum();
+  }
+
+  /** Each further site that lags would cost the next owner a replay. */
+  private boolean gainsMuch(Checkpoint part) {
+    Checkpoint last = logged.apply(Long.numberOfTrailingZeros(part.shards()));
+    return part.beat() - ALIKE_BEATS >= last.beat()
+        && last.laggards().keySet().containsAll(part.laggards().keySet());
+  }
+
   public void take(ShardOutput.Checkpointed answer) {
     if (answer.number() == number) {
       long beatsBehind = topology.beatOf(begunMs) - answer.part().beat();
-      gathered.merge(beatsBehind / ALIKE_BEATS, answer.part(), Checkpoint::and);
+      if (!isEarly || gainsMuch(answer.part())) {
+        gathered.merge(beatsBehind / ALIKE_BEATS, answer.part(), Checkpoint::and);
+      }
       awaited &= ~answer.part().shards();
       if (awaited == Shards.NONE) {
         gathered.values().forEach(checkpoint -> ticket = proposer.propose(checkpoint));

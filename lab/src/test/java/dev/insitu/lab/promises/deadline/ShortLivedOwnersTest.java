@@ -1,0 +1,80 @@
+package dev.insitu.lab.promises.deadline;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.CoordinatorMachine;
+import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import dev.insitu.testing.KnownBug;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** No owner lives for as long as one pass of its replay takes, since the pages are tiny. */
+@Tag("slow")
+class ShortLivedOwnersTest {
+  private static final int MOST_OWNERS = 50;
+
+  private final Stage stage =
+      new Stage(
+          Stage.RULES.replace("10 MINUTES", "1 HOUR"),
+          1,
+          world -> world.pieceLimits = new PieceLimits(2, 16, Long.MAX_VALUE, Long.MAX_VALUE));
+
+  @ParameterizedTest
+  @CsvSource({"400, 20000", "120, 10000"})
+  void togetherTheyAlertEveryMatchOfAnOutageAndEndItsReplay(int matches, long lifeMs) {
+    assertThat(shardsLeftBehind(matches, lifeMs)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each shard is then replayed twice, and the second time only after all the others.",
+      withExceptions = KnownBug.class)
+  void soDoTheyIfASiteWasAwayWhenItBegan() {
+    stage.cut("s2");
+    stage.pass(25_000);
+    stage.heal("s2");
+
+    long shards = shardsLeftBehind(120, 10_000);
+    KnownBug.breaks(() -> assertThat(shards).isZero());
+  }
+
+  private long shardsLeftBehind(int matches, long lifeMs) {
+    List<String> phones = IntStream.range(0, matches).mapToObj(i -> "+385" + i).toList();
+    long savedMs = stage.active().nowMs();
+    stage.world.coordinators.forEach(Machine::kill);
+    stage.save("s0", phones, 0.9, savedMs);
+    stage.save("s1", phones, 0.9, savedMs);
+    stage.pass(10_000);
+    stage.world.coordinators.forEach(Machine::start);
+    stage.pass(lifeMs);
+
+    for (int owner = 0; owner < MOST_OWNERS && shardsBehind(savedMs + 10_000) > 0; owner++) {
+      Machine dying = stage.active();
+      dying.kill();
+      stage.pass(2_000);
+      dying.start();
+      stage.pass(lifeMs - 2_000);
+    }
+
+    assertThat(stage.alerts()).map(Command.Alert::key).containsExactlyInAnyOrderElementsOf(phones);
+    assertThat(stage.gaps()).isEmpty();
+    return shardsBehind(savedMs + 10_000);
+  }
+
+  private long shardsBehind(long timeMs) {
+    CoordinatorMachine reader = stage.active();
+    return IntStream.range(0, Shards.COUNT)
+        .mapToObj(reader.coordinator().alertLog()::checkpointOf)
+        .filter(checkpoint -> checkpoint.beat() < reader.topology.beatOf(timeMs))
+        .count();
+  }
+}
