@@ -252,6 +252,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Nodes never learned the time over long lines](long-round-trips.md)
 - [A deployment file that was unreadable for a moment was never read again](unreadable-deployment-file.md)
 - [The replay of a long outage did not finish](replay-that-never-ends.md)
+- [Owners that died before their loads ended got nowhere](short-lived-owners.md)
+- [A takeover named a site whose cut had ended](links-after-a-cut.md)
 - [After a change of the authority, lost rules could not be taken back](new-authority.md)
 - [One large alert stopped the copy to Kafka](alert-too-large-for-kafka.md)
 - [Revisions kept a lagging rule from ever catching up](revisions-starve-a-backlog.md)
@@ -337,6 +339,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The console took the empty key for all keys](console-took-the-empty-key-for-all.md)
 - [One failure of the provider ended a sign-in](provider-failure-ended-a-sign-in.md)
 - [A coordinator that is only busy loses its role](busy-coordinator-loses-its-role.md)
+- [A node that was only busy lost its roles](busy-coordinator-loses-its-role.md)
 - [Ceilings from a rule that had ended](ceilings-from-an-ended-rule.md)
 - [A checkpoint of the alert store lacked its latest writes](checkpoint-lacks-latest-writes.md)
 - [A site that took closed beats back](closed-beat-taken-back.md)

@@ -41,6 +41,10 @@ final class SiteProber {
   private final Topology topology;
   private final Network network;
   private final Map<String, Probing> sites = new TreeMap<>();
+
+  /** The sites of which no member has answered since they were last probed. */
+  private final Map<String, Probing> unanswered = new TreeMap<>();
+
   private final Map<String, Long> leaderAnsweredMs = new TreeMap<>();
   private final Map<String, Long> anyAnsweredMs = new TreeMap<>();
 
@@ -76,6 +80,7 @@ final class SiteProber {
 
   void receive(String site, Message.ProbeAck ack, long nowMs) {
     anyAnsweredMs.put(site, nowMs);
+    unanswered.remove(site);
     Probing probing = sites.get(site);
     // A leader that is behind with its beats may be just as late in answering its gateway.
     if (probing != null && ack.state() == Message.ProbeAck.State.WORKING) {
@@ -116,6 +121,7 @@ final class SiteProber {
 
   /** Sends the probes that are due, and returns the sites that have had their time to answer. */
   List<String> poll(Set<String> givenUp, long slackMs, long nowMs) {
+    mendLinks(givenUp, nowMs);
     if (sites.isEmpty()) {
       return List.of();
     }
@@ -136,13 +142,34 @@ final class SiteProber {
           }
           if (nowMs - probing.sentMs >= Timeouts.ROUND_TRIP_MS) {
             probing.sentMs = nowMs;
-            probing.members.forEach(member -> network.send(member, new Message.Probe()));
+            unanswered.put(site, probing);
+            send(probing);
           }
           if (nowMs - probing.sinceMs > timeoutMs(probing, nowMs) + slackMs) {
             silent.add(site);
           }
         });
     return silent;
+  }
+
+  /**
+   * A cut breaks the links that were in use, and an idle one is dialed again only within a minute.
+   * That takes longer than a probe may. So a site that is back is probed once more, at leisure.
+   */
+  private void mendLinks(Set<String> givenUp, long nowMs) {
+    for (var all = unanswered.entrySet().iterator(); all.hasNext(); ) {
+      Map.Entry<String, Probing> site = all.next();
+      if (!sites.containsKey(site.getKey())
+          && !givenUp.contains(site.getKey())
+          && nowMs - site.getValue().sentMs > Timeouts.SESSION_TIMEOUT_MS) {
+        send(site.getValue());
+        all.remove();
+      }
+    }
+  }
+
+  private void send(Probing probing) {
+    probing.members.forEach(member -> network.send(member, new Message.Probe()));
   }
 
   /** A site that is electing a leader gets the time for that, and a busy leader gets more. */
