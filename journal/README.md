@@ -254,6 +254,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The replay of a long outage did not finish](replay-that-never-ends.md)
 - [Owners that died before their loads ended got nowhere](short-lived-owners.md)
 - [A takeover named a site whose cut had ended](links-after-a-cut.md)
+- [A key whose calls filled its site's line had no status](status-behind-a-full-line.md)
 - [After a change of the authority, lost rules could not be taken back](new-authority.md)
 - [One large alert stopped the copy to Kafka](alert-too-large-for-kafka.md)
 - [Revisions kept a lagging rule from ever catching up](revisions-starve-a-backlog.md)

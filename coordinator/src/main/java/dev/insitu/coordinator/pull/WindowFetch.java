@@ -20,6 +20,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.coordinator.liveness.Timeouts;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -260,6 +261,18 @@ public final class WindowFetch {
   /** Whether the finding waits for a costly evaluation, or for a flood of events. */
   public boolean isEvaluating() {
     return background != null || !holdersOfFlood().isEmpty();
+  }
+
+  /** Whether a site of the key is seconds behind with its beats, and is filling its line. */
+  public boolean isBehindAFullLine() {
+    EvaluationContext context = lane.context();
+    long dueMs = context.nowMs() - Timeouts.ALERT_DEADLINE_MS;
+    return lane.peek(key).parties().stream()
+        .filter(party -> context.hears(party.site))
+        .map(party -> context.positionOf(party.site))
+        .anyMatch(
+            site ->
+                site.busyMs() > dueMs && site.closedBeat() <= Math.floorDiv(dueMs, context.beatMs()));
   }
 
   private List<SiteId> holdersOfFlood() {

@@ -140,8 +140,9 @@ public final class QueryExecutor {
   /** The first look starts the pull. Another is of no use until the sites have closed that time. */
   private void advance(KeyQuestion question) {
     EvaluationContext context = question.window.context();
-    if (context.lags(question.window.member)
-        && context.nowMs() - question.askedMs > Timeouts.ALERT_DEADLINE_MS / 2) {
+    long waitedMs = context.nowMs() - question.askedMs;
+    if ((context.lags(question.window.member) && waitedMs > Timeouts.ALERT_DEADLINE_MS / 2)
+        || (waitedMs > Timeouts.ALERT_DEADLINE_MS && question.window.isBehindAFullLine())) {
       question.answer.complete(evaluating(question, context));
       return;
     }
