@@ -18,3 +18,6 @@ Such a load keeps fewer workers busy, and names its suspects half as fast. That 
 
 ## What is left
 An owner must live for 7 s and the load of one shard. For the first three minutes, quick takeovers can still leave the same matches waiting.
+
+If the checkpoint names a site that has since returned, each shard is replayed a second time, and only after the first replay of all. Owners that do not live as long still move no checkpoint (`soDoTheyIfASiteWasAwayWhenItBegan`, which is expected to fail).
+The second replay seems needless once the checkpoint's own beat is as old as that site's. We have not proved that.

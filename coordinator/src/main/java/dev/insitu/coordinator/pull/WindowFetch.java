@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.CountedParts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.BackgroundWork;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OpenKey;
@@ -20,7 +21,6 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.coordinator.liveness.Timeouts;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -272,7 +272,8 @@ public final class WindowFetch {
         .map(party -> context.positionOf(party.site))
         .anyMatch(
             site ->
-                site.busyMs() > dueMs && site.closedBeat() <= Math.floorDiv(dueMs, context.beatMs()));
+                site.busyMs() > dueMs
+                    && site.closedBeat() <= Math.floorDiv(dueMs, context.beatMs()));
   }
 
   private List<SiteId> holdersOfFlood() {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Writes a {@link Checkpoint} of this coordinator's shards to the log every few seconds. Its age
- * decides only how much the next owner replays, and never a deadline. A shard that has caught up with an old one gets the next within a second.
+ * decides only how much the next owner replays, and never a deadline. A shard that has caught up
+ * with an old one gets the next within a second.
  */
 public final class Checkpointer {
   private static final long INTERVAL_MS = 10_000;
@@ -61,7 +62,11 @@ public final class Checkpointer {
   private AlertProposer.@Nullable Ticket ticket;
 
   public Checkpointer(
-      Topology topology, AlertProposer proposer, IntFunction<Checkpoint> logged, SiteStreams streams, ShardDispatcher dispatcher) {
+      Topology topology,
+      AlertProposer proposer,
+      IntFunction<Checkpoint> logged,
+      SiteStreams streams,
+      ShardDispatcher dispatcher) {
     this.topology = topology;
     this.proposer = proposer;
     this.logged = logged;

@@ -24,7 +24,8 @@ class ScanCursorTest {
     List<Scan.Scope> served = new ArrayList<>();
     for (long nowMs = 100; nowMs <= 600; nowMs += 100) {
       stream.replay.add(Shards.ALL, Scan.Scope.MENTIONS, 0);
-      ScanCursor cursor = BulkScans.next(stream, true, new BulkScans.Needs(false, false, false, false));
+      ScanCursor cursor =
+          BulkScans.next(stream, true, new BulkScans.Needs(false, false, false, false));
       Scan scan = cursor.request(() -> 1, 0, 0, 1_000, nowMs);
       int from = scan.fromSlot();
       cursor.receive(

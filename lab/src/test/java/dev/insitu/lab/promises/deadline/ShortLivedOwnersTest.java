@@ -8,14 +8,14 @@ import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import dev.insitu.testing.KnownBug;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import java.util.stream.IntStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No owner lives for as long as one pass of its replay takes, since the pages are tiny. */
 @Tag("slow")

@@ -4,10 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.message.KeyStatus;
-import dev.insitu.site.log.BatchCodec;
-import dev.insitu.site.log.Batch;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;
