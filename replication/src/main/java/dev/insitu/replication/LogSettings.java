@@ -64,8 +64,8 @@ public record LogSettings(
   }
 
   /**
-   * After this long, a leader that hears no majority steps down, and the Raft library calls an
-   * election by itself. A failover is normally called much sooner.
+   * After about this long, a leader that hears no majority steps down, and the Raft library calls
+   * an election by itself. A failover is normally called much sooner.
    */
   public static final int ELECTION_TIMEOUT_MS = 1500;
 
@@ -106,6 +106,14 @@ public record LogSettings(
       this.batchBytes = batchBytes;
       this.batchesInFlight = batchesInFlight;
       this.stallLimitMs = stallLimitMs;
+    }
+
+    /**
+     * A leader steps down once no majority has answered a call that the library made within this
+     * time. The library does not know for how long a heartbeat is held back, so that is added.
+     */
+    public int leaseMs() {
+      return ELECTION_TIMEOUT_MS * 9 / 10 + (savesBytes ? 2 * (int) heartbeatMs : 0);
     }
 
     /** Where bytes are saved, a heartbeat asks for no answer within so long of one that got it. */

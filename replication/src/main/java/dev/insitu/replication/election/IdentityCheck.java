@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  */
 public final class IdentityCheck {
   /** A leader without a majority has stepped down by then, and is known to have been silent. */
-  private static final long LEADER_GIVES_UP_MS = 3L * LogSettings.ELECTION_TIMEOUT_MS;
+  static final long LEADER_GIVES_UP_MS = 3L * LogSettings.ELECTION_TIMEOUT_MS;
 
   /** A member's latest status, and since when it has been heard without a break. */
   private record Heard(MemberStatus status, long atMs, long sinceMs) {

@@ -36,6 +36,12 @@ final class OutgoingCalls implements RpcClient {
       this.monitor = monitor;
       this.followers = followers;
     }
+
+    /** No read relies on this lease. It only says when a leader that hears nobody steps down. */
+    @Override
+    public int getLeaderLeaseTimeoutMs() {
+      return settings.profile().leaseMs();
+    }
   }
 
   private Options node;

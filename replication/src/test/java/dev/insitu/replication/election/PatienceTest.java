@@ -3,7 +3,10 @@ package dev.insitu.replication.election;
 import static dev.insitu.replication.election.ElectionMonitor.CALM_TICK_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.replication.LogSettings;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class PatienceTest {
   private final Patience patience = new Patience(250);
@@ -55,6 +58,19 @@ class PatienceTest {
     follow(1_000);
     patience.onLeaderBack(8_000);
     assertThat(patience.extraMs()).isZero();
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aLeaderSitsOutAsLongAStallAndStillGivesUpWhenOthersCountOnThat(LogSettings.Profile profile) {
+    // The last heartbeat that was answered and the next may each have been held back.
+    long usualAgeMs = (profile.savesBytes ? 4 : 1) * profile.heartbeatMs;
+    assertThat(profile.leaseMs() - usualAgeMs)
+        .isGreaterThanOrEqualTo(Succession.STAND_AFTER_MS + 400);
+
+    // The library looks twice in each timeout, and the silence that follows must last for one.
+    long knownMs = profile.leaseMs() + 3L * LogSettings.ELECTION_TIMEOUT_MS / 2;
+    assertThat(knownMs).isLessThan(IdentityCheck.LEADER_GIVES_UP_MS);
   }
 
   private void follow(long spanMs) {
