@@ -255,6 +255,23 @@ class TwoLogsTest {
     }
   }
 
+  @Test
+  void twoForcedMembersOnEmptyDisksFoundOneLog() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      List<String> present = group.except("m0");
+      for (String name : present) {
+        group.start(name);
+      }
+      for (String name : present) {
+        await("the forced vote", () -> group.log(name).forceVote());
+      }
+      group.awaitCaughtUp(present);
+
+      long index = group.write("m1", "saved");
+      await("m2 to hold it", () -> group.tape("m2").entries.containsKey(index));
+    }
+  }
+
   private void trimAndAwaitMarker(Group group, long index) throws Exception {
     Path marker = new LogFolder(root.resolve("m2")).snapshots().resolve("snapshot_" + (index - 1));
     group.log("m2").trimBefore(index);

@@ -58,15 +58,16 @@ public final class IdentityCheck {
 
   /**
    * What this member should store. If nobody has a log, the member whose name comes first founds
-   * one once all have answered, or any member that the operator has let go on without them.
+   * one once all have answered, or once the operator has let it go on without some. No other may,
+   * since two new logs on one disk each would never get a majority.
    */
   public LogIdentity identity(boolean overridden) {
     Map<String, MemberStatus> others = recent();
     LogIdentity known = choice(others).identity();
+    boolean heardEnough =
+        others.size() >= (overridden ? settings.majority() - 1 : settings.others().size());
     boolean founds =
-        others.size() == settings.others().size()
-            ? others.keySet().stream().allMatch(name -> settings.self().compareTo(name) < 0)
-            : overridden && others.size() >= settings.majority() - 1;
+        heardEnough && others.keySet().stream().allMatch(name -> settings.self().compareTo(name) < 0);
     return known.id() == 0 && founds ? LogIdentity.of(new SecureRandom().nextLong() | 1) : known;
   }
 

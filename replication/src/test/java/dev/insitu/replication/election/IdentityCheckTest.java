@@ -22,22 +22,38 @@ class IdentityCheckTest {
 
   private long nowMs;
 
-  @Test
-  void aLeaderThatWakesLongAfterThisMembersStartIsNotBelievedAtOnce(@TempDir Path root)
-      throws IOException {
+  @TempDir Path root;
+
+  private IdentityCheck checkOf(String member, LogStore store) {
     Supplier<Address> address = () -> Address.loopback(1);
-    LogSettings settings =
-        new LogSettings(
-            "m0",
-            root,
-            null,
-            Map.of("m0", address, "m1", address, "m2", address),
-            null,
-            LogSettings.Profile.WIDE);
+    LogSettings settings = new LogSettings(member, root, null, Map.of("m0", address, "m1", address, "m2", address), null, LogSettings.Profile.WIDE);
+    return new IdentityCheck(settings, store, () -> LEADING, () -> nowMs);
+  }
+
+  private LogStore emptyStore() throws IOException {
     LogFolder folder = new LogFolder(root);
     folder.create();
-    try (LogStore store = new LogStore(folder, LogPosition.NONE, true, true, failure -> {})) {
-      IdentityCheck check = new IdentityCheck(settings, store, () -> LEADING, () -> nowMs);
+    return new LogStore(folder, LogPosition.NONE, true, true, failure -> {});
+  }
+
+  @Test
+  void ofTwoForcedMembersWithoutALogOnlyOneFoundsOne() throws IOException {
+    try (LogStore store = emptyStore()) {
+      IdentityCheck first = checkOf("m1", store);
+      IdentityCheck second = checkOf("m2", store);
+      first.meet("m2", LEADING);
+      second.meet("m1", LEADING);
+
+      assertThat(first.identity(false).id()).isZero();
+      assertThat(first.identity(true).id()).isNotZero();
+      assertThat(second.identity(true).id()).isZero();
+    }
+  }
+
+  @Test
+  void aLeaderThatWakesLongAfterThisMembersStartIsNotBelievedAtOnce() throws IOException {
+    try (LogStore store = emptyStore()) {
+      IdentityCheck check = checkOf("m0", store);
       check.meet("m1", LEADING);
 
       for (nowMs = 60_000; nowMs < 64_500; nowMs += 250) {
