@@ -85,6 +85,33 @@ class RestoreAfterASlipTest {
         .isEqualTo("present");
   }
 
+  @Test
+  void aRestoredRuleGivesWayToALaterBackupsButAUsersDoesNot() throws IOException {
+    Path later = backup.resolveSibling("later.backup");
+    putRuleWith(71);
+    cluster.run("backup", backup);
+    putRuleWith(72);
+    cluster.run("backup", later);
+    cluster.run("rules", "delete", "dated");
+
+    assertThat(outcomeOf(backup)).isEqualTo("restored");
+    assertThat(outcomeOf(later)).isEqualTo("restored");
+    assertThat(outcomeOf(backup)).isEqualTo("kept");
+    assertThat(cluster.run("rules", "get", "dated").out()).contains(">= 72");
+    putRuleWith(71);
+    assertThat(outcomeOf(backup)).isEqualTo("present");
+    assertThat(outcomeOf(later)).isEqualTo("kept");
+  }
+
+  private static void putRuleWith(int count) throws IOException {
+    String text = "CREATE RULE dated ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= %d WITH PROBABILITY >= 1;";
+    cluster.run("rules", "put", cluster.file("dated.sql", text.formatted(count)));
+  }
+
+  private static String outcomeOf(Path file) throws IOException {
+    return cluster.run("restore", file, "--json").json().at("/rules/dated").asText();
+  }
+
   private static boolean expires(String entry) throws IOException {
     return cluster.run("lists", "show", "barred", entry, "--json").json().hasNonNull("expires_at");
   }

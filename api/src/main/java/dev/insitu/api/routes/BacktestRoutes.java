@@ -106,7 +106,7 @@ final class BacktestRoutes {
     long from = request.number("from", 0);
     long until = Math.min(status.alerts().size(), from + request.limit(MAX_PAGE, MAX_PAGE));
     Rule rule = status.spec().rule();
-    RecordJson records = new RecordJson(rule.stream()::sources, alert -> rule.severity());
+    RecordJson records = new RecordJson(rule.stream()::sources, (offset, alert) -> rule.severity());
     Set<String> columns = status.spec().columnNames();
     return CompletableFuture.completedFuture(
         Reply.json(

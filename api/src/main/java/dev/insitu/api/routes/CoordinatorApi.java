@@ -150,7 +150,7 @@ public interface CoordinatorApi extends NodeApi {
   CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert);
 
   /** That of the version which raised the alert. Any thread may ask. */
-  default Optional<Severity> severityOf(Command.Alert alert) {
+  default Optional<Severity> severityOf(long offset, Command.Alert alert) {
     return Optional.empty();
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -34,11 +35,11 @@ public final class RecordJson {
           .configure(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES, false);
 
   private final Supplier<List<Schema>> streams;
-  private final Function<Command.Alert, Optional<Severity>> severities;
+  private final BiFunction<Long, Command.Alert, Optional<Severity>> severities;
 
   /** A stream only gains columns at its end, so its latest version names those of any record. */
   public RecordJson(
-      Supplier<List<Schema>> streams, Function<Command.Alert, Optional<Severity>> severities) {
+      Supplier<List<Schema>> streams, BiFunction<Long, Command.Alert, Optional<Severity>> severities) {
     this.streams = streams;
     this.severities = severities;
   }
@@ -51,8 +52,7 @@ public final class RecordJson {
   public RecordJson(Script script) {
     this(
         script::streams,
-        alert ->
-            script.rules().stream()
+        (offset, alert) -> script.rules().stream()
                 .filter(it -> it.name().equals(alert.rule()))
                 .findAny()
                 .flatMap(Rule::severity));
@@ -124,7 +124,7 @@ public final class RecordJson {
       json.writeBooleanField("shadow", true);
     }
     if (record instanceof Command.Alert alert) {
-      writeAlert(json, alert);
+      writeAlert(json, offset, alert);
     } else if (record instanceof Command.Gap gap) {
       json.writeStringField("type", "gap");
       json.writeStringField("site", gap.site());
@@ -137,12 +137,12 @@ public final class RecordJson {
     }
   }
 
-  private void writeAlert(JsonGenerator json, Command.Alert alert) throws IOException {
+  private void writeAlert(JsonGenerator json, long offset, Command.Alert alert) throws IOException {
     json.writeStringField("type", alert.revision() ? "revision" : "alert");
     json.writeStringField("id", alert.id());
     json.writeStringField("rule", Shadow.plainName(alert.rule()));
     json.writeNumberField("version", alert.version());
-    writeSeverity(json, severities.apply(alert));
+    writeSeverity(json, severities.apply(offset, alert));
     json.writeStringField("key", alert.key());
     json.writeNumberField("end", alert.endMs());
     json.writeNumberField("probability", alert.probability());

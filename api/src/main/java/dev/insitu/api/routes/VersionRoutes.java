@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.protocol.proto.SavedRule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -119,7 +120,11 @@ final class VersionRoutes {
       if (version.untilMs().isPresent()) {
         json.writeNumberField("live_until", version.untilMs().getAsLong());
       }
+      if (version.changedMs().isPresent()) {
+        json.writeNumberField("restores_change_at", version.changedMs().getAsLong());
+      }
       json.writeStringField("text", Shadow.plainText(version.text()));
+      writeNamesakes(json, version.namesakes());
       json.writeEndObject();
     }
     json.writeEndArray();
@@ -129,6 +134,23 @@ final class VersionRoutes {
     if (history.status().isPresent()) {
       json.writeStringField("etag", history.status().get().tag());
     }
+  }
+
+  private static void writeNamesakes(JsonGenerator json, List<SavedRule> namesakes) throws IOException {
+    if (namesakes.isEmpty()) {
+      return;
+    }
+    json.writeArrayFieldStart("in_backups");
+    for (SavedRule namesake : namesakes) {
+      json.writeStartObject();
+      if (namesake.hasUntilMs()) {
+        json.writeNumberField("live_from", Math.max(0, namesake.getFromMs()));
+        json.writeNumberField("live_until", namesake.getUntilMs());
+      }
+      json.writeStringField("text", Shadow.plainText(namesake.getText()));
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 
   private CompletableFuture<Reply> rollBack(Request request) {

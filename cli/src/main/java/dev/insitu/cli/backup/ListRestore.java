@@ -1,5 +1,8 @@
 package dev.insitu.cli.backup;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.client.Query;
+import dev.insitu.protocol.clock.Time;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import dev.insitu.api.backup.BackupReader;
@@ -38,23 +41,22 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
     try {
       ListRestore restore =
           new ListRestore(steps, folder.resolve("entries"), folder.resolve("annotations"));
-      return restore.put(restore.unpack(first, reader), overwrite);
+      long nowMs = steps.coordinators().clusterTime().map(Long::parseLong).orElseThrow(() -> new IOException("no coordinator knows the time yet"));
+      return restore.put(restore.unpack(first, reader, nowMs), overwrite, nowMs);
     } finally {
       Folders.delete(folder);
     }
   }
 
   /** It leaves out the entries that have expired since the backup. */
-  private ListComparison unpack(SavedList first, BackupReader reader)
-      throws IOException, InterruptedException {
-    long nowMs = steps.coordinators().get("/v1/streams").path("now").asLong();
+  private ListComparison unpack(SavedList first, BackupReader reader, long nowMs) throws IOException {
     ListComparison.Builder list =
         ListComparison.newBuilder().setName(first.getName()).setVersion(first.getVersion());
     try (Writer lines = Files.newBufferedWriter(entries);
         OutputStream notes = Files.newOutputStream(annotations)) {
       for (SavedList part = first; ; part = reader.next().getList()) {
         Set<String> expired = new HashSet<>();
-        SavedList.Builder lasting = SavedList.newBuilder().setName(part.getName());
+        SavedList.Builder lasting = SavedList.newBuilder().setName(part.getName()).setVersion(part.getVersion());
         for (ListEntry entry : part.getAnnotatedList()) {
           if (entry.hasExpiresMs() && entry.getExpiresMs() <= nowMs) {
             expired.add(entry.getText());
@@ -93,36 +95,41 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
     }
   }
 
-  private String put(ListComparison list, boolean overwrite)
+  private String put(ListComparison list, boolean overwrite, long beganMs)
       throws IOException, InterruptedException {
     String standing = standingOf(list);
-    if (List.of("changed", "unknown").contains(standing) && !overwrite) {
-      sendAnnotations(true);
+    if (standing.equals("same")) {
+      return "present";
+    } else if (!standing.equals("older") && !overwrite) {
+      sendAnnotations(SavedList.newBuilder().setOnlyLostReasons(true).build());
       return "kept";
-    } else if (!standing.equals("same")) {
-      // Under its old date, it is no change that a newer backup would have to keep.
-      List<String> query = new ArrayList<>();
-      if (standing.equals("older")) {
-        query.add("changed_at=" + editedMs(list.getVersion()));
-      }
-      if (list.getSize() == 0) {
-        query.add("empty=true");
-      }
-      String path = "/v1/lists/" + Nodes.segment(list.getName());
-      steps
-          .coordinators()
-          .upload(query.isEmpty() ? path : path + "?" + String.join("&", query), entries);
     }
-    sendAnnotations(false);
-    return standing.equals("same") ? "present" : "restored";
+    Query query = list.getSize() == 0 ? Query.NONE.with("empty", true) : Query.NONE;
+    String path = "/v1/lists/" + Nodes.segment(list.getName());
+    JsonNode put;
+    if (standing.equals("older")) {
+      // Under its old date, it is no change that a newer backup would have to keep. It counts as
+      // asked for well before the comparison, so the edits which that missed stay on top of it.
+      put =
+          steps
+              .coordinators()
+              .upload(
+                  query.with("changed_at", editedMs(list.getVersion())).on(path),
+                  entries,
+                  beganMs - Time.CLOCKS_DIFFER_MS);
+    } else {
+      put = steps.coordinators().upload(query.on(path), entries);
+    }
+    sendAnnotations(SavedList.newBuilder().setRestoredAs(put.get("version").asLong()).build());
+    return "restored";
   }
 
-  private void sendAnnotations(boolean onlyLostReasons) throws IOException, InterruptedException {
+  private void sendAnnotations(SavedList conditions) throws IOException, InterruptedException {
     try (InputStream notes = new BufferedInputStream(Files.newInputStream(annotations))) {
       for (BackupPiece piece = BackupPiece.parseDelimitedFrom(notes);
           piece != null;
           piece = BackupPiece.parseDelimitedFrom(notes)) {
-        SavedList.Builder part = piece.getList().toBuilder().setOnlyLostReasons(onlyLostReasons);
+        SavedList.Builder part = piece.getList().toBuilder().mergeFrom(conditions);
         steps.send(BackupPiece.newBuilder().setList(part).build());
       }
     }

@@ -74,7 +74,9 @@ public final class RestoreCommand implements Callable<Integer> {
             piece.getList().getName(), ListRestore.run(steps, piece.getList(), reader, overwrite));
       }
       // Detection comes back before the history does.
-      rules.put();
+      for (SavedRule restored : rules.put(steps.head().getTakenMs())) {
+        steps.send(BackupPiece.newBuilder().setRule(restored).build());
+      }
       for (; !piece.hasEnd(); piece = reader.next()) {
         restore(steps, piece, report);
         progress.reach(reader.position() >> 20);
@@ -116,7 +118,7 @@ public final class RestoreCommand implements Callable<Integer> {
             it -> sums.put(it.getKey(), sums.path(it.getKey()).asLong() + it.getValue().asLong()));
     if (outcomes.has("clashing")) {
       output.note(
-          "version %d of %s has another text in this cluster, so the backup's shows only with its alerts"
+          "version %d of %s has another text in this cluster; each alert keeps the text that raised it"
               .formatted(piece.getRule().getVersion(), piece.getRule().getName()));
     }
   }

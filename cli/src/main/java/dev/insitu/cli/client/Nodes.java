@@ -114,25 +114,33 @@ public final class Nodes {
 
   /** Likewise puts a file, of which a large one may take minutes to be confirmed. */
   public JsonNode upload(String path, Path file) throws IOException, InterruptedException {
+    return upload(path, file, clusterTime());
+  }
+
+  /** The same, as if it had been asked for at an earlier instant. */
+  public JsonNode upload(String path, Path file, long askedMs) throws IOException, InterruptedException {
+    return upload(path, file, Optional.of(Long.toString(askedMs)));
+  }
+
+  private JsonNode upload(String path, Path file, Optional<String> askedMs) throws IOException, InterruptedException {
     Duration limit = uploadLimit(Files.size(file));
-    return call(
-        "PUT",
-        path,
-        HttpRequest.BodyPublishers.ofFile(file),
-        limit,
-        headersOfNewChange("Content-Type", "text/plain"));
+    return call("PUT", path, HttpRequest.BodyPublishers.ofFile(file), limit, headersOfChange(askedMs, "Content-Type", "text/plain"));
   }
 
   /** Adds the headers that all tries of one change share: its identity, and cluster time. */
   public String[] headersOfNewChange(String... headers) throws IOException, InterruptedException {
+    return headersOfChange(clusterTime(), headers);
+  }
+
+  private static String[] headersOfChange(Optional<String> askedMs, String... headers) {
     List<String> all = new ArrayList<>(List.of(headers));
     all.addAll(List.of("Idempotency-Key", UUID.randomUUID().toString()));
-    clusterTime().ifPresent(nowMs -> all.addAll(List.of("Asked-At", nowMs)));
+    askedMs.ifPresent(atMs -> all.addAll(List.of("Asked-At", atMs)));
     return all.toArray(String[]::new);
   }
 
   /** Empty if no node knows it. They then refuse the change itself, and say why. */
-  private Optional<String> clusterTime() throws IOException, InterruptedException {
+  public Optional<String> clusterTime() throws IOException, InterruptedException {
     for (int asked = 0; asked < urls.size(); asked++) {
       JsonNode nowMs = get("/v1/streams").get("now");
       if (nowMs != null) {

@@ -1,5 +1,9 @@
 package dev.insitu.cli.rules;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.ArrayList;
+import java.util.OptionalInt;
+import dev.insitu.coordinator.catalog.RestoredVersions;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
@@ -24,7 +28,7 @@ public final class RuleRestore {
   private final Output output;
   private final boolean overwrite;
   private final ObjectNode outcomes;
-  private final Map<String, String> wanted = new TreeMap<>();
+  private final Map<String, SavedRule> wanted = new TreeMap<>();
   private final Map<String, RulePreparation> preparing = new LinkedHashMap<>();
 
   /** It says in a word what becomes of each rule, under that rule's name in {@code outcomes}. */
@@ -37,48 +41,59 @@ public final class RuleRestore {
 
   public void add(SavedRule version) {
     if (version.getWanted()) {
-      wanted.put(version.getName(), Shadow.plainText(version.getText()));
+      wanted.put(version.getName(), version);
     }
   }
 
-  public void put() throws IOException, InterruptedException {
+  /** Returns the versions that now stand for the backup's, which the cluster must be told of. */
+  public List<SavedRule> put(long backedUpMs) throws IOException, InterruptedException {
+    List<SavedRule> restored = new ArrayList<>();
     List<Schema> streams = StreamsCommand.fetch(coordinators);
     RulesUpdate rules = new RulesUpdate(coordinators, output, Query.NONE);
     RulesUpdate shadows = new RulesUpdate(coordinators, output, Query.NONE.with("shadow", true));
-    for (Map.Entry<String, String> saved : wanted.entrySet()) {
-      String name = saved.getKey();
-      Rule rule = Script.parseRule(saved.getValue(), streams);
+    for (SavedRule saved : wanted.values()) {
+      String name = saved.getName();
+      Rule rule = Script.parseRule(Shadow.plainText(saved.getText()), streams);
       RulesUpdate update = Shadow.isShadow(name) ? shadows : rules;
+      long changedMs = RestoredVersions.changedMs(saved, backedUpMs);
       boolean wasPromoted =
           rules.has(rule)
-              && rules.hasPutAnother(rule)
-              && !rule.text().equals(wanted.get(rule.name()));
+              && !rule.text().equals(wanted.getOrDefault(rule.name(), saved).getText())
+              && rules.isChangedAfter(rule, changedMs);
+      boolean changed = wasPromoted || update.isChangedAfter(rule, changedMs);
+      OptionalInt version = OptionalInt.empty();
       if (update.has(rule)) {
         outcomes.put(name, "present");
-      } else if ((wasPromoted || update.hasPutAnother(rule)) && !overwrite) {
+        version = OptionalInt.of(update.wantedVersion(rule));
+      } else if (changed && !overwrite) {
         outcomes.put(name, "kept");
       } else {
-        put(name, rule, update);
+        version = put(name, rule, update);
+      }
+      if (version.isPresent() && !changed) {
+        restored.add(saved.toBuilder().setChangedMs(changedMs).setRestoredAs(version.getAsInt()).build());
       }
     }
     rules.names().stream()
         .filter(name -> !wanted.containsKey(name))
         .sorted()
         .forEach(name -> outcomes.put(name, "not in the backup"));
+ return restored;
   }
 
-  private void put(String name, Rule rule, RulesUpdate update)
+  private OptionalInt put(String name, Rule rule, RulesUpdate update)
       throws IOException, InterruptedException {
     try {
       for (String list : rule.lists()) {
         ListsCommand.create(coordinators, list);
       }
-      preparing.put(
-          name,
-          new RulePreparation(coordinators, output, update.put(List.of(rule)).get(0), rule.text()));
+      JsonNode put = update.put(List.of(rule)).get(0);
+      preparing.put(name, new RulePreparation(coordinators, output, put, rule.text()));
+      return OptionalInt.of(put.get("version").asInt());
     } catch (Nodes.Refused refused) {
       output.note(name + " was refused: " + refused.getMessage());
       outcomes.put(name, "refused");
+ return OptionalInt.empty();
     }
   }
 

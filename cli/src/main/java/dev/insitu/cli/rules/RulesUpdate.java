@@ -60,11 +60,27 @@ final class RulesUpdate {
     return wantedText(listed(rule)).equals(rule.text());
   }
 
+  /** The number of the version of this name that was put last and not refused. */
+  int wantedVersion(Rule rule) {
+    return listed(rule).at("/preparing/version").asInt(listed(rule).path("version").asInt());
+  }
+
   /**
-   * Whether a rule of this name was put, as against read from the file that the cluster began with.
+   * Whether a user has put a rule of this name, or a restore has brought back a later change of it.
+   * One from the file that the cluster began with is unchanged.
    */
-  boolean hasPutAnother(Rule rule) {
-    return listed(rule).has("preparing") || listed(rule).path("live_from").asLong() > 0;
+  boolean isChangedAfter(Rule rule, long atMs) throws IOException, InterruptedException {
+    if (wantedText(listed(rule)).isEmpty()) {
+      return false;
+    }
+    Query page = scope.with("before", wantedVersion(rule) + 1).with("limit", 1);
+    JsonNode restoredMs =
+        coordinators
+            .get(page.on(RulesCommand.path(rule.name()) + "/history"))
+            .at("/versions/0/restores_change_at");
+    return restoredMs.isNumber()
+        ? restoredMs.asLong() > atMs
+        : listed(rule).has("preparing") || listed(rule).path("live_from").asLong() > 0;
   }
 
   /** Refuses to replace a rule that has changed since the file's copy of it had this tag. */

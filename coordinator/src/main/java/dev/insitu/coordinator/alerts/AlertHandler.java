@@ -237,7 +237,7 @@ public final class AlertHandler implements StateHandler {
   /** The sites have the events only of this cluster's alerts, and only of recent ones. */
   private boolean mayBeRevised(Command.Alert restored) {
     return restored.endMs() >= settled.horizonMs()
-        && catalog.ruleSet().history().foreignRule(restored.rule(), restored.version()).isEmpty();
+        && catalog.ruleSet().history().restored().namesakeOf(restored).isEmpty();
   }
 
   private void sweep(Batch batch, int rows) {

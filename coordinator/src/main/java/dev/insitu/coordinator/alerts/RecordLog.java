@@ -174,9 +174,9 @@ public final class RecordLog {
     return offset >= bounds.first && bounds.skipped.firstUsedFrom(offset) > offset;
   }
 
-  /** The first of the highest so many consecutive offsets that are vacant. */
-  public OptionalLong vacantRun(long length) {
-    return written.skipped.highestRun(length).stream().filter(this::isVacant).findFirst();
+  /** The first of so many consecutive vacant offsets, for a backup that ends at {@code after}. */
+  public OptionalLong vacantRun(long length, long after) {
+    return written.skipped.spareRun(length, after).stream().filter(this::isVacant).findFirst();
   }
 
   /** Whether the record at this offset has come from a backup. */

@@ -16,6 +16,7 @@ final class SkippedOffsets {
   static final SkippedOffsets NONE = new SkippedOffsets(new TreeMap<>());
 
   private static final byte[] PREFIX = Rows.of("skipped/");
+  private static final int PARTS_OF_A_RANGE = 1024;
 
   /** For the first offset of each range, the offset of the record that follows the range. */
   private final NavigableMap<Long, Long> ranges;
@@ -82,11 +83,20 @@ final class SkippedOffsets {
     return ranges.isEmpty() ? 0 : ranges.lastEntry().getValue();
   }
 
-  /** The first of the highest so many consecutive offsets that are left out. */
-  OptionalLong highestRun(long length) {
+  /**
+   * The first of so many consecutive offsets in the highest range that has them. They leave most of
+   * that range for later runs, which may hold their revisions. They also keep away from the offsets
+   * that follow {@code after}, which a later backup of the same log has used.
+   */
+  OptionalLong spareRun(long length, long after) {
     return ranges.descendingMap().entrySet().stream()
         .filter(range -> range.getValue() - range.getKey() >= length)
-        .mapToLong(range -> range.getValue() - length)
+        .mapToLong(
+            range -> {
+              long highest = range.getValue() - length;
+              long lowest = Math.min(highest, Math.max(range.getKey(), after));
+              return lowest + (highest - lowest) / PARTS_OF_A_RANGE;
+            })
         .findFirst();
   }
 

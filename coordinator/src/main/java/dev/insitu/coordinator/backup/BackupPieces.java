@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.backup;
 
+import dev.insitu.coordinator.catalog.RestoredVersions;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.cases.CaseRows;
@@ -102,6 +103,7 @@ public final class BackupPieces {
 
   private void addRule(String name, int version, long takenMs) {
     NamedRule named = rules.rule(name);
+ RestoredVersions restored = rules.history().restored();
     RuleVersion refused = named.refusal() == null ? null : named.candidate();
     if (refused != null && refused.version() == version) {
       return;
@@ -114,8 +116,12 @@ public final class BackupPieces {
             saved.setFromMs(current.fromMs()).setUntilMs(takenMs);
           }
           named.running().forEach(running -> saved.setWanted(running.version() == version));
+          restored.changedMs(name, version, saved.getText()).ifPresent(saved::setChangedMs);
           return BackupPiece.newBuilder().setRule(saved);
         });
+    for (SavedRule namesake : restored.namesakesOf(name, version)) {
+      steps.add(() -> BackupPiece.newBuilder().setRule(namesake.toBuilder().clearWanted()));
+    }
   }
 
   private BackupPiece.Builder entries(ListRows list, byte[] after) {

@@ -19,24 +19,21 @@ final class RecordFinder {
 
   private final Map<String, Walk> walks = new HashMap<>();
 
-  /** The records of a rule and a key that end less than so long from an instant. */
-  List<AlertPage.Item> near(RecordLog log, String rule, String key, long endMs, long reachMs) {
+  /** The alert of a match and its revisions, in the order of their offsets. */
+  List<AlertPage.Item> ofMatch(RecordLog log, String rule, String key, long endMs) {
     Walk walk = walks.get(key);
-    if (walk == null || endMs - reachMs < walk.fromMs || endMs + reachMs > walk.untilMs) {
-      long fromMs = endMs - reachMs - Time.KEPT_MS;
-      long untilMs = endMs + reachMs + Time.KEPT_MS;
+    if (walk == null || endMs <= walk.fromMs || endMs >= walk.untilMs) {
+      long fromMs = endMs - Time.KEPT_MS;
+      long untilMs = endMs + Time.KEPT_MS;
       walk = new Walk(fromMs, untilMs, log.offsetsByEnd(key, fromMs, untilMs));
       walks.put(key, walk);
     }
     List<AlertPage.Item> items = new ArrayList<>();
-    for (List<Long> offsets :
-        walk.offsets.subMap(endMs - reachMs, false, endMs + reachMs, false).values()) {
-      for (long offset : offsets) {
-        if (log.find(offset).orElse(null) instanceof Command.Alert alert
-            && alert.rule().equals(rule)
-            && alert.key().equals(key)) {
-          items.add(new AlertPage.Item(offset, alert));
-        }
+    for (long offset : walk.offsets.getOrDefault(endMs, List.of())) {
+      if (log.find(offset).orElse(null) instanceof Command.Alert alert
+          && alert.rule().equals(rule)
+          && alert.key().equals(key)) {
+        items.add(new AlertPage.Item(offset, alert));
       }
     }
     return items;

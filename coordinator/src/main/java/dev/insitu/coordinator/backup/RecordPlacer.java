@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.backup;
 
+import java.util.stream.Stream;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.AlertedEnds;
@@ -26,12 +27,13 @@ final class RecordPlacer {
   private final AlertLogStateMachine state;
   private final RecordLog log;
   private final RecordFinder finder = new RecordFinder();
-  private final Map<String, Long> quietMs = new HashMap<>();
+  private final long nowMs;
   private final Set<String> movedIds = new HashSet<>();
   private @Nullable Set<Command.Published> gaps;
 
-  RecordPlacer(AlertLogStateMachine state, RecordLog log) {
-    this.state = state;
+  RecordPlacer(AlertLogStateMachine state, RecordLog log, long nowMs) {
+ this.nowMs = nowMs;
+ this.state = state;
     this.log = log;
   }
 
@@ -43,11 +45,10 @@ final class RecordPlacer {
     } else if (!hasPlace && log.holds(record)) {
       return Outcome.PRESENT;
     } else if (published instanceof Command.Alert alert) {
-      Outcome outcome =
-          elsewhere(alert)
-              .orElseGet(
-                  () ->
-                      wouldPrecedeItsAlert(alert, record.getOffset()) ? Outcome.MOVED : ifLacking);
+      if (isElsewhere(alert)) {
+        return Outcome.PRESENT;
+      }
+      Outcome outcome = wouldPrecedeItsAlert(alert, record.getOffset()) ? Outcome.MOVED : ifLacking;
       if (outcome == Outcome.MOVED) {
         movedIds.add(alert.id());
       }
@@ -56,47 +57,30 @@ final class RecordPlacer {
     return gaps().contains(published) ? Outcome.PRESENT : ifLacking;
   }
 
-  /** The last record of a match, or else of an alert that stands for it under QUIET. */
-  Optional<AlertPage.Item> standingFor(String rule, int version, String key, long endMs) {
-    List<AlertPage.Item> near = finder.near(log, rule, key, endMs, 1);
-    if (near.isEmpty()) {
-      near = finder.near(log, rule, key, endMs, quietMs(rule, version));
-    }
-    return near.stream().reduce((earlier, later) -> later);
-  }
-
   private boolean wouldPrecedeItsAlert(Command.Alert record, long offset) {
     return record.revision()
         && (movedIds.contains(record.id())
-            || finder.near(log, record.rule(), record.key(), record.endMs(), 1).stream()
-                .anyMatch(item -> item.offset() > offset));
+            || recordsOf(record).anyMatch(item -> item.offset() > offset));
   }
 
-  private Optional<Outcome> elsewhere(Command.Alert alert) {
-    long quiet = quietMs(alert.rule(), alert.version());
+  /** Only its own match stands for an alert. Another within its QUIET has another id and evidence. */
+  private boolean isElsewhere(Command.Alert alert) {
     AlertedEnds ends = state.alertedEnds(alert.rule(), alert.key());
-    Long next = ends.higher(alert.endMs() - quiet);
-    if (next == null) {
-      return Optional.empty();
-    } else if (!alert.revision() && next - alert.endMs() < quiet) {
-      return Optional.of(ends.contains(alert.endMs()) ? Outcome.PRESENT : Outcome.QUIETED);
+    if (!alert.revision() && ends.contains(alert.endMs())) {
+      return true;
     }
-    // The index may have forgotten all but the key's latest end.
-    List<Long> found =
-        finder.near(log, alert.rule(), alert.key(), alert.endMs(), quiet).stream()
+    // The index soon forgets all but a key's latest end, and that after the longest QUIET.
+    boolean mayBeInLog =
+        ends.higher(alert.endMs() - 1) != null
+            || nowMs - alert.endMs() > Rule.LONGEST_QUIET.toMillis();
+    return mayBeInLog
+        && recordsOf(alert)
             .map(item -> (Command.Alert) item.record())
-            .filter(own -> !alert.revision() || own.raisedAtMs() >= alert.raisedAtMs())
-            .map(Command.Alert::endMs)
-            .toList();
-    return found.isEmpty()
-        ? Optional.empty()
-        : Optional.of(found.contains(alert.endMs()) ? Outcome.PRESENT : Outcome.QUIETED);
+            .anyMatch(own -> alert.revision() ? own.raisedAtMs() >= alert.raisedAtMs() : !own.revision());
   }
 
-  private long quietMs(String rule, int version) {
-    return quietMs.computeIfAbsent(
-        rule + "/" + version,
-        id -> state.ruleSet().history().rule(rule, version).map(Rule::quietMs).orElse(1L));
+  private Stream<AlertPage.Item> recordsOf(Command.Alert match) {
+    return finder.ofMatch(log, match.rule(), match.key(), match.endMs()).stream();
   }
 
   /** Gaps pass the filter of any key, so the index of one key leads to them all. */

@@ -1,5 +1,10 @@
 package dev.insitu.coordinator.backup;
 
+import dev.insitu.protocol.proto.SavedRecords;
+import java.util.Objects;
+import dev.insitu.protocol.proto.RestoreTurn;
+import dev.insitu.coordinator.log.StateMaps;
+import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.alerts.AlertHandler;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.cases.CaseHandler;
@@ -25,8 +30,10 @@ public final class RestoreHandler implements StateHandler {
   private final CaseHandler cases;
   private final CatalogHandler rules;
   private final GapHandler gaps;
+  private final StateMap<RestoreTurn> turns;
+  private volatile RestoreTurn shownTurn = RestoreTurn.getDefaultInstance();
 
-  public RestoreHandler(
+  public RestoreHandler(StateMaps maps,
       RecordLog records,
       AlertHandler alerts,
       CaseHandler cases,
@@ -37,6 +44,7 @@ public final class RestoreHandler implements StateHandler {
     this.cases = cases;
     this.rules = rules;
     this.gaps = gaps;
+ turns = maps.ofRows("restore turn", RestoreTurn.parser());
   }
 
   @Override
@@ -48,10 +56,42 @@ public final class RestoreHandler implements StateHandler {
         (batch, body) -> rules.change(batch, book -> book.remember(body.getRestoreRule())));
     router.on(
         CommandBody.KindCase.RESTORE_RECORDS,
-        (batch, body) -> alerts.restore(batch, body.getRestoreRecords()));
+        (batch, body) -> restore(batch, body.getRestoreRecords()));
     router.on(
         CommandBody.KindCase.RESTORE_CASE,
         (batch, body) -> cases.restore(batch, body.getRestoreCase()));
+  }
+
+  @Override
+  public void load() {
+    onEntryWritten();
+  }
+
+  @Override
+  public void onEntryWritten() {
+    shownTurn = lastTurn();
+  }
+
+  /** That of the last records which readers can see. Any thread may ask. */
+  public RestoreTurn turn() {
+    return shownTurn;
+  }
+
+  private RestoreTurn lastTurn() {
+    return Objects.requireNonNullElse(turns.get(StateMap.LATEST), RestoreTurn.getDefaultInstance());
+  }
+
+  /** A plan holds only as long as no other has added records, which may have taken its offsets. */
+  private void restore(Batch batch, SavedRecords saved) {
+    if (saved.hasTurn()) {
+      RestoreTurn last = lastTurn();
+      RestoreTurn own = saved.getTurn();
+      if (own.getPlan() != last.getPlan() && own.getSerial() != last.getSerial()) {
+        return;
+      }
+      turns.put(batch, StateMap.LATEST, own.toBuilder().setSerial(last.getSerial() + 1).build());
+    }
+    alerts.restore(batch, saved);
   }
 
   /**

@@ -1,5 +1,10 @@
 package dev.insitu.coordinator.backup;
 
+import java.util.concurrent.ThreadLocalRandom;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.protocol.proto.LogExtent;
+import dev.insitu.protocol.proto.RestoreTurn;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -55,8 +60,6 @@ public final class RestorePlanner {
     /** A version whose number has another text here. */
     CLASHING,
     PRESENT,
-    /** An alert that stays out, since the log has another for its key within its QUIET. */
-    QUIETED,
     /** Retention has gone past it. */
     EXPIRED
   }
@@ -74,12 +77,13 @@ public final class RestorePlanner {
   private final BackupHead head;
   private final List<Command> commands = new ArrayList<>();
   private final Map<Outcome, Long> outcomes = new EnumMap<>(Outcome.class);
-  private final RecordPlacer liveRecords;
+  private final RecordFinder finder = new RecordFinder();
+  private final RestoreTurn turn;
 
   public RestorePlanner(AlertLogStateMachine state, BackupHead head) {
     this.state = state;
     this.head = head;
-    liveRecords = new RecordPlacer(state, state.records());
+    turn = state.restoreTurn().toBuilder().setPlan(ThreadLocalRandom.current().nextLong()).build();
   }
 
   public List<Command> commands() {
@@ -90,6 +94,15 @@ public final class RestorePlanner {
     return outcomes;
   }
 
+  /**
+   * Whether another restore has come between, so that the log may have ignored some records. Ask
+   * once all commands are applied, and then plan the piece anew.
+   */
+  public boolean wasOvertaken() {
+    return commands.stream().anyMatch(it -> ((Command.Envelope) it).body().getRestoreRecords().hasTurn())
+        && state.restoreTurn().getPlan() != turn.getPlan();
+  }
+
   public void plan(BackupPiece piece, long nowMs) {
     switch (piece.getKindCase()) {
       case HEAD ->
@@ -98,7 +111,7 @@ public final class RestorePlanner {
                   .setBeginRestore(BeginRestore.newBuilder().setHead(head).setAtMs(nowMs)));
       case RULE -> plan(piece.getRule());
       case LIST -> plan(piece.getList());
-      case RECORDS -> plan(piece.getRecords());
+      case RECORDS -> plan(piece.getRecords(), nowMs);
       case CASES -> plan(piece.getCases());
       case AUDIT -> piece.getAudit().getRecordsList().forEach(this::plan);
       default -> throw new IllegalArgumentException("this is no piece that can be restored");
@@ -124,20 +137,36 @@ public final class RestorePlanner {
     ListRows rows = state.lists().rows(saved.getName());
     ListHead own = rows.head();
     for (ListEntry entry : saved.getAnnotatedList()) {
-      if (rows.find(own, entry.getText())
-          .filter(
-              it ->
-                  saved.getOnlyLostReasons() ? hasLostReason(it, entry) : !ListRows.isAnnotated(it))
-          .isPresent()) {
+      ListEntry found = rows.find(own, entry.getText()).orElse(null);
+      if (found != null
+          && ((found.getVersion().equals(own.getBaseVersion()) && isUploadOf(saved, own))
+              || (own.getLacksReasons() && hasLostReason(found, entry)))) {
+        EditList.Builder edit =
+            EditList.newBuilder()
+                .setList(saved.getName())
+                .setEntry(entry.toBuilder().clearVersion())
+                .setAtMs(own.getVersion().getChangedMs())
+                .setRestores(true);
         commands.add(
             ListCommands.edit(
-                EditList.newBuilder()
-                    .setList(saved.getName())
-                    .setEntry(entry.toBuilder().clearVersion())
-                    .setAtMs(own.getVersion().getChangedMs())
-                    .setRestores(true)));
+                logChecksPlans() ? edit.setOnlyOver(found.getVersion().getNumber()) : edit));
       }
     }
+  }
+
+  /**
+   * Whether the list's last upload has brought the backup's version back. It may have been this
+   * restore's, that of one which was interrupted, or a recovery from the sites.
+   */
+  private static boolean isUploadOf(SavedList saved, ListHead own) {
+    ListVersion upload = own.getBaseVersion();
+    return saved.getOnlyLostReasons()
+        ? upload.hasEditedMs() && upload.getEditedMs() == editedMs(saved.getVersion())
+        : !saved.hasRestoredAs() || upload.getNumber() <= saved.getRestoredAs();
+  }
+
+  private boolean logChecksPlans() {
+    return state.catalog().level().allows(FeatureLevel.V12);
   }
 
   /** Sites give an entry back with its expiry but no reason, in a version that no user has made. */
@@ -148,18 +177,19 @@ public final class RestorePlanner {
         && own.getExpiresMs() == saved.getExpiresMs();
   }
 
-  private void plan(SavedRecords saved) {
+  private void plan(SavedRecords saved, long nowMs) {
     RecordLog log = state.records().of(saved.getShadow());
-    RecordPlacer placer = new RecordPlacer(state, log);
-    // Records whose offsets are taken go just before a gap, and leave room there for those that
-    // follow.
-    long left =
-        (saved.getShadow() ? head.getShadows() : head.getAlerts()).getCount() - saved.getAfter();
-    OptionalLong firstSpare = log.vacantRun(Math.max(left, saved.getRecordsCount()));
+    RecordPlacer placer = new RecordPlacer(state, log, nowMs);
+    LogExtent extent = saved.getShadow() ? head.getShadows() : head.getAlerts();
+    long left = Math.max(extent.getCount() - saved.getAfter(), saved.getRecordsCount());
+    OptionalLong firstSpare = log.vacantRun(left, extent.getNextOffset());
     long moved = 0;
     EventLayouts layouts = new EventLayouts(head, state.catalog().streams());
     SavedRecords.Builder command = SavedRecords.newBuilder().setShadow(saved.getShadow());
-    int bytes = 0;
+    if (logChecksPlans()) {
+ command.setTurn(turn);
+ }
+ int bytes = 0;
     for (SavedRecord record : saved.getRecordsList()) {
       Command.Published published = RecordLog.decode(record);
       Outcome outcome = placer.outcomeOf(record, published);
@@ -277,7 +307,7 @@ public final class RestorePlanner {
     return changedMs > editedMs(saved.getVersion()) ? ListStanding.CHANGED : ListStanding.OLDER;
   }
 
-  /** The same alert as this log has it, or the one that stands for it here. */
+  /** The same alert as this log has it. */
   private CaseAlert located(String key, CaseAlert alert) {
     RecordLog log = state.records();
     if (alert.hasOffset()
@@ -289,7 +319,7 @@ public final class RestorePlanner {
     }
     Optional<AlertPage.Item> own =
         alert.hasOffset() && alert.getOffset() >= log.firstOffset()
-            ? liveRecords.standingFor(alert.getRule(), alert.getVersion(), key, alert.getEndMs())
+            ? finder.ofMatch(log, alert.getRule(), key, alert.getEndMs()).stream().reduce((earlier, later) -> later)
             : Optional.empty();
     return own.map(item -> CaseRows.summaryOf(item.offset(), (Command.Alert) item.record()))
         .orElseGet(() -> alert.toBuilder().clearOffset().build());

@@ -113,6 +113,16 @@ final class CaseDraft {
     head.setSeverity(Math.max(head.getSeverity(), severity));
   }
 
+  /** Only for a match that the case has. A revision counts more events, and so is likelier. */
+  void takeIfRevised(CaseAlert alert) {
+    if (alert.hasOffset() && alert.getProbability() > find(alert).orElseThrow().getProbability()) {
+      Match match = new Match(alert);
+      if (added.put(match, alert) == null) {
+        removed.put(match, alert);
+      }
+    }
+  }
+
   /** Only for a match that the case has. */
   void move(CaseAlert alert, CaseDraft to) {
     to.addAlert(find(alert).orElseThrow(), head.getSeverity());
@@ -138,6 +148,7 @@ final class CaseDraft {
   void write(Batch batch, CaseWriter writer) {
     if (stored != null && isBlank()) {
       writer.delete(batch, stored);
+ CaseWriter.retireId(batch, stored);
       return;
     }
     if (head.getId() == 0) {

@@ -44,7 +44,7 @@ public final class CaseMerge {
         .forEach(one -> ofKey.add(CaseDraft.ofStored(rows, one)));
     merged =
         openedAt(head.getOpenedMs())
-            .orElseGet(() -> create(head.toBuilder().setId(withId.isEmpty() ? head.getId() : 0)));
+            .orElseGet(() -> create(head.toBuilder().setId(rows.mayHaveItsId(head) ? head.getId() : 0)));
     merge();
   }
 
@@ -72,7 +72,10 @@ public final class CaseMerge {
       CaseDraft holder = first(one -> one.find(alert).isPresent()).orElse(null);
       if (holder == null) {
         (belongHere ? merged : openCase()).addAlert(alert, saved.getHead().getSeverity());
-      } else if (belongHere
+        continue;
+      }
+      holder.takeIfRevised(alert);
+      if (belongHere
           && holder != merged
           && decidedMs > dateOf(holder.latest(CaseEdit::hasStatus))) {
         holder.move(alert, merged);
@@ -102,9 +105,9 @@ public final class CaseMerge {
     }
   }
 
-  /** Returns the one that is left. If somebody works on the log's own, that keeps its id. */
+  /** Returns the one that is left. That is the log's own if somebody works on it, or if the other has lost its id. */
   private static CaseDraft join(CaseDraft restored, CaseDraft own) {
-    CaseDraft kept = own.edits().isEmpty() ? restored : own;
+    CaseDraft kept = own.edits().isEmpty() && restored.head.getId() != 0 ? restored : own;
     (kept == own ? restored : own).dissolveInto(kept);
     kept.latest(CaseEdit::hasAssignee).ifPresent(edit -> kept.head.setAssignee(edit.getAssignee()));
     return kept;

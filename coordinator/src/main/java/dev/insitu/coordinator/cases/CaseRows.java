@@ -43,6 +43,15 @@ public final class CaseRows {
     this.store = store;
   }
 
+  static byte[] retiredKey(long id) {
+    return Rows.of("dissolved case/" + id);
+  }
+
+  /** Whether no other case has a backup's case's id, or had it until a restore dissolved it. */
+  boolean mayHaveItsId(Case saved) {
+    return find(saved.getId()).or(() -> get(Case.parser(), retiredKey(saved.getId()))).stream().allMatch(own -> isSame(own, saved));
+  }
+
   static byte[] caseKey(long id) {
     return Rows.of(CASES, id);
   }

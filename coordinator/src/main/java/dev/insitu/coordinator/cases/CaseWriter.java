@@ -65,6 +65,11 @@ final class CaseWriter {
     return id;
   }
 
+  /** Keeps the id of a case that has become part of another from naming any other case. */
+  static void retireId(Batch batch, Case dissolved) {
+    batch.put(STATE, CaseRows.retiredKey(dissolved.getId()), dissolved.toByteArray());
+  }
+
   void reserveIds(Batch batch, long through) {
     nextId = Math.max(nextId, through + 1);
     batch.put(STATE, CaseRows.NEXT_ID, Rows.of(nextId));

@@ -46,7 +46,6 @@ public final class RuleHistory {
   private static final String DELETED = "rule deleted/";
   private static final String SET = "rule set/";
   private static final String VERSIONS = "rule version/";
-  private static final String FOREIGN = "rule of a backup/";
   private static final String TENURES = "rule tenure/";
   private static final String SEVERITIES = "rule severity/";
   private static final byte[] FORGOTTEN = {};
@@ -59,8 +58,13 @@ public final class RuleHistory {
 
   record VersionId(String name, int version) {}
 
-  /** A version, and the span in which it was in force if that has ended at feature level 9. */
-  public record Recorded(int version, String text, OptionalLong fromMs, OptionalLong untilMs) {}
+  /**
+   * A version, and the span in which it was in force if that has ended at feature level 9.
+   *
+   * @param changedMs if a restore has put it, when a user made the change that it brought back
+   * @param namesakes the other texts that its number has had in backups
+   */
+  public record Recorded(int version, String text, OptionalLong fromMs, OptionalLong untilMs, OptionalLong changedMs, List<SavedRule> namesakes) {}
 
   /**
    * @param lastVersion 0 if no rule has had this name
@@ -105,7 +109,7 @@ public final class RuleHistory {
         .or(() -> Optional.ofNullable(get(versionRow(name, version))).map(RuleHistory::decode));
   }
 
-  private static byte[] encode(Rule rule) {
+  static byte[] encode(Rule rule) {
     ByteWriter row = new ByteWriter();
     List<Schema> streams = rule.stream().sources();
     row.writeString(streams.get(0).storedText());
@@ -141,10 +145,8 @@ public final class RuleHistory {
             .flatMap(row -> Severity.named(new String(row, UTF_8)));
   }
 
-  void noteEnded(RuleVersion version, long untilMs) {
-    unwritten.put(
-        TENURES + version.version() + "/" + version.rule().name(),
-        Rows.of(version.fromMs(), untilMs));
+  void noteTenure(String name, int version, long fromMs, long untilMs) {
+    unwritten.put(TENURES + version + "/" + name, Rows.of(fromMs, untilMs));
   }
 
   /**
@@ -160,15 +162,15 @@ public final class RuleHistory {
             int version = Integer.parseInt(key.split("/", -1)[1]);
             ByteReader in = new ByteReader(row);
             in.readString();
-            byte[] tenure = get(TENURES + version + "/" + name);
+ String text = in.readString();
+ byte[] tenure = get(TENURES + version + "/" + name);
             versions.add(
                 new Recorded(
-                    version,
-                    in.readString(),
+                    version, text,
                     tenure == null ? OptionalLong.empty() : OptionalLong.of(Rows.number(tenure, 2)),
                     tenure == null
                         ? OptionalLong.empty()
-                        : OptionalLong.of(Rows.number(tenure, 1))));
+                        : OptionalLong.of(Rows.number(tenure, 1)), restored().changedMs(name, version, text), restored().namesakesOf(name, version)));
           }
         });
     versions.sort(Comparator.comparingInt(Recorded::version).reversed());
@@ -187,13 +189,20 @@ public final class RuleHistory {
 
   /** A version as a backup holds it. */
   public SavedRule.Builder saved(String name, int version) {
-    Rule rule = rule(name, version).orElseThrow();
-    SavedRule.Builder saved =
-        SavedRule.newBuilder()
-            .setName(name)
-            .setVersion(version)
-            .setText(rule.text())
-            .addAllStreams(rule.stream().sources().stream().map(Schema::storedText).toList());
+    return describe(tenureOf(name, version), rule(name, version).orElseThrow(), version);
+  }
+
+  static SavedRule.Builder describe(SavedRule.Builder saved, Rule rule, int version) {
+    return saved
+        .setName(rule.name())
+        .setVersion(version)
+        .setText(rule.text())
+        .addAllStreams(rule.stream().sources().stream().map(Schema::storedText).toList());
+  }
+
+  /** It has only the version's dates, and those only if it has ended. */
+  SavedRule.Builder tenureOf(String name, int version) {
+    SavedRule.Builder saved = SavedRule.newBuilder();
     byte[] tenure = get(TENURES + version + "/" + name);
     return tenure == null
         ? saved
@@ -205,26 +214,12 @@ public final class RuleHistory {
         saved.getText(), saved.getStreamsList().stream().map(Plain::parseStream).toList());
   }
 
-  /**
-   * Takes a backup's version. If its number has another text here, it is kept only for its alerts.
-   */
-  void remember(SavedRule saved, boolean isRunning) {
-    String id = saved.getVersion() + "/" + saved.getName();
-    Optional<Rule> own = rule(saved.getName(), saved.getVersion());
-    if (own.isEmpty()) {
-      put(parse(saved), saved.getVersion());
-    } else if (!own.get().text().equals(saved.getText())) {
-      unwritten.put(FOREIGN + id, encode(parse(saved)));
-      return;
-    }
-    if (!isRunning && saved.hasUntilMs() && get(TENURES + id) == null) {
-      unwritten.put(TENURES + id, Rows.of(saved.getFromMs(), saved.getUntilMs()));
-    }
+  public RestoredVersions restored() {
+    return new RestoredVersions(this);
   }
 
-  /** What a version was in a backup, if that is not what it is here. */
-  public Optional<Rule> foreignRule(String name, int version) {
-    return Optional.ofNullable(get(FOREIGN + version + "/" + name)).map(RuleHistory::decode);
+  void write(String key, byte[] row) {
+    unwritten.put(key, row);
   }
 
   private void scan(String prefix, BiConsumer<String, byte[]> reader) {
@@ -402,12 +397,12 @@ public final class RuleHistory {
     unwritten.clear();
   }
 
-  private byte @Nullable [] get(String key) {
+  byte @Nullable [] get(String key) {
     byte[] row = unwritten.get(key);
     return row == null ? store.get(STATE, Rows.of(key)) : row.length == 0 ? null : row;
   }
 
-  private static Rule decode(byte[] row) {
+  static Rule decode(byte[] row) {
     ByteReader in = new ByteReader(row);
     List<Schema> streams = new ArrayList<>(List.of(Plain.parseStream(in.readString())));
     String text = in.readString();

@@ -423,7 +423,7 @@ final class RuleTable {
     NamedRule rule = named(name);
     lanes.change(member -> rule.hasCurrent(member.text()), member -> member.endingBy(untilMs));
     if (rule.current() != null && level.get().allows(FeatureLevel.V9)) {
-      history.noteEnded(rule.current(), untilMs);
+      history.noteTenure(name, rule.current().version(), rule.current().fromMs(), untilMs);
     }
   }
 

@@ -193,7 +193,7 @@ public final class Rulebook {
 
   /** Adds a backup's version to the history. */
   public void remember(SavedRule saved) {
-    history.remember(saved, isRunning(saved.getName(), saved.getVersion()));
+    history.restored().remember(saved, isRunning(saved.getName(), saved.getVersion()), level());
   }
 
   /**

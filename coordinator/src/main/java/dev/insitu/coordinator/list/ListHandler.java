@@ -221,7 +221,7 @@ public final class ListHandler implements StateHandler {
     ListRows rows = rows(head.getName());
     ListVersion floor = head.getUploadFloor();
     next.setBase(commit.getBase().toBuilder().setFloor(floor))
-        .setSize(commit.getBase().getChanges())
+        .setSize(commit.getBase().getChanges()).setLacksReasons(commit.getLacksReasons())
         .clearDifference();
     if (commit.hasDifference()) {
       next.setDifference(commit.getDifference().toBuilder().setDifference(true).setFloor(floor));
@@ -276,6 +276,8 @@ public final class ListHandler implements StateHandler {
     boolean renews = edit.getRenews() && ordersByRequest();
     if ((same && !renews)
         || (edit.hasOnlyDuring() && edit.getOnlyDuring() != head.getUpload())
+        || (edit.hasOnlyOver()
+            && old.filter(it -> it.getVersion().getNumber() == edit.getOnlyOver()).isEmpty())
         || !hasRoomFor(head.getName())
         || (old.isEmpty() && head.getSize() >= MOST_ENTRIES)) {
       return;

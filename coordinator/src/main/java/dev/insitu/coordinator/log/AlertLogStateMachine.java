@@ -1,5 +1,9 @@
 package dev.insitu.coordinator.log;
 
+import dev.insitu.coordinator.catalog.RuleHistory;
+import dev.insitu.rules.Severity;
+import dev.insitu.protocol.proto.RestoreTurn;
+import dev.insitu.protocol.proto.Namesake;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.AlertHandler;
@@ -80,6 +84,7 @@ public final class AlertLogStateMachine {
   private final AuditTrail audit;
   private final TokenFacts tokens;
   private final ChangeHandler changes;
+ private final RestoreHandler restores;
 
   private volatile long appliedIndex;
 
@@ -113,7 +118,7 @@ public final class AlertLogStateMachine {
     audit = add(new AuditTrail(store));
     tokens = add(new TokenFacts(maps));
     changes = add(new ChangeHandler(store, router));
-    add(new RestoreHandler(records, alerts, cases, rules, gaps));
+    restores = add(new RestoreHandler(maps, records, alerts, cases, rules, gaps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
     load();
@@ -201,11 +206,24 @@ public final class AlertLogStateMachine {
 
   /** The same for a record, which may have come from another cluster's backup. */
   public Optional<Rule> ruleOf(long offset, Command.Alert alert) {
-    return ruleSet()
-        .history()
-        .foreignRule(alert.rule(), alert.version())
-        .filter(foreign -> records.of(Shadow.isShadow(alert.rule())).isRestored(offset))
-        .or(() -> ruleOf(alert));
+    return namesakeOf(offset, alert).map(it -> RuleHistory.parse(it.getRule())).or(() -> ruleOf(alert));
+  }
+
+  /** That of the same version. */
+  public Optional<Severity> severityOf(long offset, Command.Alert alert) {
+    return namesakeOf(offset, alert)
+        .map(it -> Severity.named(it.getSeverity()))
+        .orElseGet(() -> ruleSet().history().severityOf(alert.rule(), alert.version()));
+  }
+
+  private Optional<Namesake> namesakeOf(long offset, Command.Alert alert) {
+    return records.of(Shadow.isShadow(alert.rule())).isRestored(offset)
+        ? ruleSet().history().restored().namesakeOf(alert)
+        : Optional.empty();
+  }
+
+  public RestoreTurn restoreTurn() {
+    return restores.turn();
   }
 
   public AlertedEnds alertedEnds(String rule, String key) {

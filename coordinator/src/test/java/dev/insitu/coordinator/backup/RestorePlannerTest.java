@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.backup;
 
+import dev.insitu.rules.Rule;
 import static dev.insitu.coordinator.log.TestLog.DAY_MS;
 import static dev.insitu.coordinator.log.TestLog.alert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -97,7 +98,7 @@ class RestorePlannerTest {
   }
 
   @Test
-  void soItDoesIfItsNewCaseWasWorkedOnOrAnotherHitOfItsQuietSpanWasAlerted() {
+  void soItDoesIfItsNewCaseWasWorkedOnButAnotherHitOfItsQuietSpanIsNoSubstitute() {
     original.apply(alert("monthly", "quiet", TAKEN_MS - 10));
     other.apply(new Command.Restored(1, NOW_MS), numbered(8001), numbered(8003), numbered(4001));
     other
@@ -109,7 +110,8 @@ class RestorePlannerTest {
     other.apply(alert("monthly", "quiet", TAKEN_MS - 20));
     restore(other, backUp(store));
 
-    assertEveryCaseNamesItsRecords(other, ALERTS + 1);
+    assertThat(idsIn(other)).containsAll(idsIn(original));
+    assertEveryCaseNamesItsRecords(other, ALERTS + 2);
   }
 
   @Test
@@ -168,6 +170,34 @@ class RestorePlannerTest {
     assertThat(other.readAll(new AlertFilter(null, "ana", 0, NOW_MS), 0, 9))
         .map(it -> ((Command.Alert) it.record()).revision())
         .containsExactly(false, true);
+  }
+
+  @Test
+  void aLaterBackupsRevisionFollowsItsMovedAlert() {
+    InMemoryStore revised = new InMemoryStore();
+    TestLog log = new TestLog(revised);
+    log.apply(alert("each", "ana", 5, "s1"));
+    other.apply(alert("each", "own", TAKEN_MS));
+    restore(other, backUp(revised));
+    log.apply(new Command.Alert(true, "each", 1, "calls", "ana", 5, 1, 9, 9, List.of(), List.of()));
+    restore(other, backUp(revised));
+
+    assertThat(other.readAll(new AlertFilter(null, "ana", 0, NOW_MS), 0, 9))
+        .map(it -> ((Command.Alert) it.record()).revision())
+        .containsExactly(false, true);
+  }
+
+  @Test
+  void aMovedAlertIsNotRestoredTwiceAfterTheLongestQuiet() {
+    other.apply(alert("each", "own", TAKEN_MS), alert("each", "own", TAKEN_MS + 1));
+    restore(other, backup);
+    long laterMs = NOW_MS + Rule.LONGEST_QUIET.toMillis() + DAY_MS;
+    for (long timeMs = NOW_MS; timeMs < laterMs; timeMs += 3_600_000) {
+      other.apply(TestLog.settled(timeMs));
+    }
+    assertThat(other.state.alertedEnds("each", "+1").isEmpty()).isTrue();
+
+    assertThat(TestBackups.restore(other, backup, laterMs)).containsOnlyKeys(RestorePlanner.Outcome.PRESENT);
   }
 
   @Test

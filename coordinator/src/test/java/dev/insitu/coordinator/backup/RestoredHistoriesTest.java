@@ -1,5 +1,15 @@
 package dev.insitu.coordinator.backup;
 
+import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.Optional;
+import dev.insitu.coordinator.catalog.RuleVersion;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Severity;
+import dev.insitu.rules.Value;
 import static dev.insitu.protocol.proto.CaseStatus.CASE_OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -31,7 +41,7 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** Draws histories of alerts, edits of cases, backups, losses and restores. */
+/** Draws histories of alerts, revisions, edits of cases, changes of rules, new columns, backups, losses and restores. {@link RestoredListsTest} has those of lists. */
 class RestoredHistoriesTest {
   @Property(tries = 600, shrinking = ShrinkingMode.OFF)
   void aRestoreAddsAllThatItsBackupHeldAndLosesNothing(@ForAll long seed) {
@@ -39,12 +49,17 @@ class RestoredHistoriesTest {
   }
 
   private record Backup(
-      List<BackupPiece> pieces, List<Command.Published> records, List<Long> calls) {}
+      List<BackupPiece> pieces, List<Shown> records, List<Long> calls) {}
+
+  /** A record as its readers see it, whatever places its columns have. */
+  private record Shown(Command.Published record, Map<String, Value> evidence, String rule, Optional<Severity> severity) {}
 
   private static final class History {
     private final SplittableRandom random;
     private final List<Command.Alert> raised = new ArrayList<>();
-    private final List<Backup> backups = new ArrayList<>();
+    private final Map<Long, Shown> asRaised = new HashMap<>();
+ private final Set<Long> revised = new HashSet<>();
+ private final List<Backup> backups = new ArrayList<>();
 
     /** The ends of the alerts that were in a case when somebody closed it. */
     private final Set<Long> judged = new HashSet<>();
@@ -54,7 +69,8 @@ class RestoredHistoriesTest {
      */
     private final List<Integer> lengths = new ArrayList<>();
 
-    private InMemoryStore store = new InMemoryStore();
+    private final Map<Long, String> keysOfCases = new HashMap<>();
+ private InMemoryStore store = new InMemoryStore();
     private TestLog log = new TestLog(store);
     private long nowMs = 1_000_000;
 
@@ -66,22 +82,66 @@ class RestoredHistoriesTest {
       for (int step = 0; step < 60; step++) {
         nowMs += 10_000;
         lengths.add((int) log.state.appliedIndex() + 1);
-        switch (random.nextInt(12)) {
+        switch (random.nextInt(16)) {
           case 0, 1, 2, 3 -> raise();
           case 4, 5, 6 -> edit();
           case 7, 8 ->
               backups.add(new Backup(TestBackups.backUp(store, nowMs), records(), calls()));
           case 9 -> lose();
+          case 10 -> revise();
+          case 11 -> changeRule();
+          case 12 -> addColumns(Script.parseStream("CREATE STREAM calls (caller TEXT, c" + random.nextInt(3) + " TEXT NULL)"));
           default -> restore();
+        }
+        for (Case one : cases()) {
+          assertThat(keysOfCases.computeIfAbsent(one.getId(), id -> one.getKey())).as("an id's key").isEqualTo(one.getKey());
         }
       }
     }
 
     private void raise() {
-      String key = "k" + random.nextInt(2);
-      boolean isFirst = raised.stream().noneMatch(it -> it.key().equals(key));
-      raised.add(TestLog.alert(isFirst ? "monthly" : "each", key, nowMs));
+      String rule = random.nextInt(4) == 0 ? "monthly" : "each";
+      List<Value> values =
+          stream().columns().stream().<Value>map(column -> new Value.Text(column.name() + nowMs)).toList();
+      raised.add(
+          new Command.Alert(false, rule, current(rule).version(), "calls", "k" + random.nextInt(2), nowMs, 0.9, nowMs, nowMs,
+              random.nextBoolean() ? List.of("s1") : List.of(),
+              List.of(new Command.Exhibit(0, new Event(nowMs, "s0", values)))));
       log.apply(raised.get(raised.size() - 1));
+      asRaised.put(nowMs, shown(new AlertPage.Item(Long.MAX_VALUE, raised.get(raised.size() - 1))));
+    }
+
+    /** Whether this log has the rule and the columns under which the alert was first raised. */
+    private boolean canRaise(Command.Alert alert) {
+      return current(alert.rule()).version() == alert.version()
+          && stream().columns().size() == alert.evidence().get(0).event().values().size()
+          && shown(new AlertPage.Item(Long.MAX_VALUE, alert)).equals(asRaised.get(alert.endMs()));
+    }
+
+    private void revise() {
+      for (Command.Alert alert : raised) {
+        if (canRaise(alert) && random.nextBoolean() && revised.add(alert.endMs())) {
+          log.apply(new Command.Alert(true, alert.rule(), alert.version(), "calls", alert.key(), alert.endMs(), 1, nowMs, nowMs, List.of(), alert.evidence()));
+        }
+      }
+    }
+
+    private void changeRule() {
+      String text = TestLog.SCRIPT.rules().get(0).text().replace(">= 2", ">= " + random.nextInt(3, 60)).replace(";", "");
+      log.apply(new Command.PutRule(text + " SEVERITY " + any(List.of(Severity.values())), nowMs));
+      log.apply(TestLog.activation(log.state, "each", nowMs));
+    }
+
+    private void addColumns(Schema wanted) {
+      log.apply(new Command.PutStream(SchemaEvolution.widen(stream(), wanted), nowMs));
+    }
+
+    private Schema stream() {
+      return log.state.catalog().streams().get(0);
+    }
+
+    private RuleVersion current(String rule) {
+      return Objects.requireNonNull(log.state.ruleSet().rule(rule).current());
     }
 
     /** Many comments make a backup hold the case in several parts. */
@@ -117,8 +177,9 @@ class RestoredHistoriesTest {
 
     /** Begins a new cluster, or goes back to an older copy and raises some alerts again. */
     private void lose() {
-      store = new InMemoryStore();
-      if (random.nextInt(3) == 0) {
+      keysOfCases.clear();
+ store = new InMemoryStore();
+ if (random.nextInt(3) == 0) {
         log = new TestLog(store);
         lengths.clear();
         return;
@@ -127,21 +188,27 @@ class RestoredHistoriesTest {
       lengths.removeIf(length -> length > kept);
       log = log.copyOfFirst(kept, store);
       log.apply(new Command.Restored(nowMs, nowMs));
-      raised.stream().filter(alert -> random.nextBoolean()).forEach(log::apply);
+      // One that is raised again after its revision has a later date, and needs no revision.
+raised.stream().filter(alert -> !revised.contains(alert.endMs())).filter(alert -> canRaise(alert) && random.nextBoolean()).forEach(log::apply);
     }
 
     private void restore() {
       if (backups.isEmpty()) {
         return;
       }
-      Backup backup = any(backups);
+      List<Backup> chosen = Stream.generate(() -> any(backups)).limit(random.nextInt(1, 3)).toList();
       List<AlertPage.Item> items = log.readAll(AlertFilter.ALL, 0, 500);
       Set<Long> calls = new HashSet<>(calls());
-      calls.addAll(backup.calls());
+      chosen.forEach(backup -> calls.addAll(backup.calls()));
 
       Map<Long, Long> decidedMs = decidedMs();
 
-      TestBackups.restore(log, backup.pieces(), nowMs);
+      chosen.forEach(it -> EventLayouts.streamsOf(it.pieces().get(0).getHead()).forEach(this::addColumns));
+      if (chosen.size() == 1) {
+        TestBackups.restore(log, chosen.get(0).pieces(), nowMs);
+      } else {
+        TestBackups.restoreAtOnce(log, chosen.stream().map(Backup::pieces).toList(), nowMs, random);
+      }
 
       decidedMs()
           .forEach(
@@ -151,14 +218,25 @@ class RestoredHistoriesTest {
                       .isGreaterThanOrEqualTo(decidedMs.getOrDefault(end, 0L)));
       assertThat(log.readAll(AlertFilter.ALL, 0, 500).containsAll(items)).isTrue();
       assertThat(records()).doesNotHaveDuplicates();
-      assertThat(backup.records()).isSubsetOf(records());
+      chosen.forEach(backup -> assertThat(backup.records()).isSubsetOf(records()));
+ assertRevisionsFollowTheirAlerts();
       assertThat(calls()).containsExactlyInAnyOrderElementsOf(calls);
       assertCasesAreSound();
 
       List<BackupPiece> once = TestBackups.backUp(store, nowMs);
-      assertThat(TestBackups.restore(log, backup.pieces(), nowMs).keySet())
-          .isSubsetOf(Outcome.PRESENT);
+      for (Backup backup : chosen) {
+      assertThat(TestBackups.restore(log, backup.pieces(), nowMs).keySet()).isSubsetOf(Outcome.PRESENT, Outcome.CLASHING);
+      }
       assertThat(TestBackups.backUp(store, nowMs)).isEqualTo(once);
+    }
+
+    private void assertRevisionsFollowTheirAlerts() {
+      Set<String> ids = new HashSet<>();
+      for (AlertPage.Item item : log.readAll(AlertFilter.ALL, 0, 500)) {
+        if (item.record() instanceof Command.Alert alert) {
+          assertThat(ids.add(alert.id())).as("the first of its id").isEqualTo(!alert.revision());
+        }
+      }
     }
 
     private void assertCasesAreSound() {
@@ -170,8 +248,7 @@ class RestoredHistoriesTest {
                   .map(CaseAlert::getOffset))
           .containsExactlyInAnyOrderElementsOf(
               log.readAll(new AlertFilter(null, null, 0, nowMs), 0, 500).stream()
-                  .map(AlertPage.Item::offset)
-                  .toList());
+                  .collect(Collectors.toMap(item -> ((Command.Alert) item.record()).id(), AlertPage.Item::offset, Math::max)).values());
       for (Case one : cases()) {
         List<CaseAlert> alerts = alertsOf(one.getId());
         assertThat(CaseRows.alertCount(one)).isEqualTo(alerts.size());
@@ -215,8 +292,21 @@ class RestoredHistoriesTest {
       assertThat(counts).containsExactly(tally.getOpen(), tally.getFraud(), tally.getFalseAlarm());
     }
 
-    private List<Command.Published> records() {
-      return log.readAll(AlertFilter.ALL, 0, 500).stream().map(AlertPage.Item::record).toList();
+    private List<Shown> records() {
+      return log.readAll(AlertFilter.ALL, 0, 500).stream().map(this::shown).toList();
+    }
+
+    private Shown shown(AlertPage.Item item) {
+      if (!(item.record() instanceof Command.Alert alert)) {
+        return new Shown(item.record(), Map.of(), "", Optional.empty());
+      }
+      Map<String, Value> evidence = new HashMap<>();
+      List<Value> values = alert.evidence().get(0).event().values();
+      for (int i = 0; i < values.size(); i++) {
+        evidence.put(stream().columns().get(i).name(), values.get(i));
+      }
+      evidence.values().removeIf(Value.ABSENT::equals);
+      return new Shown(alert.withoutEvidence(), evidence, log.state.ruleOf(item.offset(), alert).orElseThrow().text(), log.state.severityOf(item.offset(), alert));
     }
 
     private List<Long> calls() {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.backup;
 
+import java.util.random.RandomGenerator;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.TestLog;
 import dev.insitu.protocol.message.Command;
@@ -26,8 +27,7 @@ final class TestBackups {
       TestLog into, List<BackupPiece> pieces, long nowMs) {
     Map<RestorePlanner.Outcome, Long> outcomes = new HashMap<>();
     for (BackupPiece piece : pieces) {
-      RestorePlanner planner = new RestorePlanner(into.state, pieces.get(0).getHead());
-      planner.plan(piece, nowMs);
+      RestorePlanner planner = plan(into, pieces, piece, nowMs);
       planner.outcomes().forEach((outcome, count) -> outcomes.merge(outcome, count, Long::sum));
       List<Command> commands = new ArrayList<>(planner.commands());
       commands.addAll(planner.commands());
@@ -35,5 +35,49 @@ final class TestBackups {
       commands.forEach(into::apply);
     }
     return outcomes;
+  }
+
+  static RestorePlanner plan(TestLog into, List<BackupPiece> backup, BackupPiece piece, long nowMs) {
+    RestorePlanner planner = new RestorePlanner(into.state, backup.get(0).getHead());
+    planner.plan(piece, nowMs);
+    return planner;
+  }
+
+  /** The restores take turns by chance, after each plan and each command. */
+  static void restoreAtOnce(TestLog into, List<List<BackupPiece>> backups, long nowMs, RandomGenerator random) {
+    List<Restore> running = new ArrayList<>(backups.stream().map(it -> new Restore(into, it, nowMs)).toList());
+    while (!running.isEmpty()) {
+      Restore chosen = running.get(random.nextInt(running.size()));
+      if (!chosen.step()) {
+        running.remove(chosen);
+      }
+    }
+  }
+
+  private static final class Restore {
+    private final TestLog into;
+    private final List<BackupPiece> backup;
+    private final long nowMs;
+    private RestorePlanner planner;
+    private int piece;
+    private int applied;
+
+    Restore(TestLog into, List<BackupPiece> backup, long nowMs) {
+      this.into = into;
+      this.backup = backup;
+      this.nowMs = nowMs;
+      planner = plan(into, backup, backup.get(0), nowMs);
+    }
+
+    /** Returns false at the end. */
+    boolean step() {
+      if (applied < planner.commands().size()) {
+        into.apply(planner.commands().get(applied++));
+      } else if (planner.wasOvertaken() || ++piece < backup.size()) {
+        planner = plan(into, backup, backup.get(piece), nowMs);
+        applied = 0;
+      }
+      return piece < backup.size();
+    }
   }
 }

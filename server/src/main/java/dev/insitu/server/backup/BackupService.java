@@ -86,10 +86,11 @@ public final class BackupService implements BackupsApi {
                       "restore",
                       "the backup of " + Instant.ofEpochMilli(head.getTakenMs()));
               try {
-
-                appender.addAll(
-                    piece.hasHead() ? audit.recorded(planner.commands(), act) : planner.commands());
-                appender.drain();
+ appender.addAll(piece.hasHead() ? audit.recorded(planner.commands(), act) : planner.commands());
+                for (RestorePlanner last = planner; appender.askAfterwards(last::wasOvertaken); ) {
+                  last = plan(head, piece, nowMs);
+                  appender.addAll(last.commands());
+                }
               } catch (InterruptedException stopped) {
                 throw Problem.unavailable("this node is stopping");
               }

@@ -304,8 +304,8 @@ final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
-  public Optional<Severity> severityOf(Command.Alert alert) {
-    return logService.state().ruleSet().history().severityOf(alert.rule(), alert.version());
+  public Optional<Severity> severityOf(long offset, Command.Alert alert) {
+ return logService.state().severityOf(offset, alert);
   }
 
   @Override
