@@ -306,6 +306,16 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A restored alert was never revised](restored-alert-was-never-revised.md)
 - [A restored alert's rise was wrong](restored-alerts-rise.md)
 - [A second restore dropped alerts](second-restore-dropped-alerts.md)
+- [A restore left out an alert within another's QUIET](restore-left-out-a-quieted-alert.md)
+- [A restored rule counted as a user's](restored-rule-counted-as-changed.md)
+- [Restored alerts had another version's severity](one-number-for-two-texts.md)
+- [Two restores at once lost alerts](two-restores-at-once.md)
+- [A restore undid edits of a list](restore-undid-list-edits.md)
+- [A restore gave a case's id to another key](restore-reused-a-case-id.md)
+- [A reopened case swallowed a verdict](reopened-case-swallowed-a-verdict.md)
+- [A list that came back from the sites lost a lasting entry](recovered-entry-got-its-old-expiry.md)
+- [A repeated deletion named an earlier one](repeated-deletion-named-an-earlier-one.md)
+- [Two forced members each founded a log](two-forced-founders.md)
 
 **Connectors**
 - [A broker that spoke TLS ended the nodes that did not](broker-with-tls-ended-nodes.md)
@@ -448,6 +458,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Zero bytes held up a followed file](zeros-in-a-followed-file.md)
 
 **Still wholly open**
+- [Open bugs in which two histories look alike](losses-that-look-like-restarts.md)
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
 - [Alerts that are right, but late](late-alerts.md)
 - [A campaign of new seeds, and what it found](new-seeds.md)

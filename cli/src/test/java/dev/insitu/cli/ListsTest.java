@@ -269,6 +269,52 @@ class ListsTest {
     assertThat(expiryOf("guest")).isEqualTo(expiresAt);
   }
 
+  /** The copies know that s1 has the list, so it does not matter which site they hear first. */
+  @Test
+  @Order(8)
+  void aLostChangeThatOnlyOneSiteHoldsStaysThereUntilTheListIsPutAgain() throws Exception {
+    for (LocalNode node : killCoordinators()) {
+      assertThat(new ProcessBuilder("cp", "-a", node.data(), node.data() + ".copy").start().waitFor()).isZero();
+    }
+    cluster.run("cluster", "cut", "s1");
+    startCoordinators();
+    TestCluster.await(() -> cluster.attempt("lists", "add", "trusted", "late").exitCode() == 0);
+    TestCluster.await(() -> entries("trusted", "--site", "s0").contains("late"));
+    for (LocalNode node : killCoordinators()) {
+      Folders.delete(Path.of(node.data()));
+      Files.move(Path.of(node.data() + ".copy"), Path.of(node.data()));
+    }
+    cluster.run("cluster", "heal", "s1");
+    startCoordinators();
+
+    String holders = "\"holding_lost_changes\":[\"s0\"]";
+    TestCluster.await(() -> cluster.attempt("lists", "show", "trusted", "--json").out().contains(holders));
+    assertThat(cluster.run("lists", "show", "trusted", "--json").out()).contains(holders);
+    assertThat(cluster.attempt("lists", "add", "trusted", "next").err()).contains("has lost changes", "--site s0 --entries");
+
+    String saved = String.join("\n", entries("trusted", "--site", "s0"));
+    cluster.run("lists", "put", "trusted", cluster.file("saved.txt", saved));
+    cluster.run("lists", "add", "trusted", "next");
+    awaitSites("trusted");
+    assertThat(entries("trusted", "--site", "s1")).contains("late", "next");
+  }
+
+  private static List<LocalNode> killCoordinators() throws Exception {
+    for (LocalNode node : nodes(null)) {
+      cluster.processes().kill(node.name());
+    }
+    return nodes(null);
+  }
+
+  private static void startCoordinators() throws Exception {
+    for (LocalNode node : nodes(null)) {
+      cluster.processes().start(node.name());
+    }
+    for (LocalNode node : nodes(null)) {
+      cluster.processes().awaitReady(node.name());
+    }
+  }
+
   private static long expiryOf(String entry) throws Exception {
     String shown = cluster.run("lists", "show", "trusted", entry, "--json").out();
     return new ObjectMapper().readTree(shown).required("expires_at").asLong();

@@ -63,7 +63,7 @@ class KafkaSinkTest {
         KafkaSink.recordOf(
             "out",
             new AlertPage.Item(0, alert),
-            new RecordJson(() -> List.of(WIDE), (offset, alert) -> Optional.empty()));
+            new RecordJson(() -> List.of(WIDE), (offset, any) -> Optional.empty()));
     JsonNode copy = new ObjectMapper().readTree(record.value());
 
     assertThat(record.key().length + record.value().length).isLessThan(KAFKAS_LIMIT);

@@ -1,5 +1,6 @@
 package dev.insitu.replication;
 
+import dev.insitu.testing.KnownBug;
 import static dev.insitu.replication.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -115,7 +116,7 @@ class RestorableGroupTest {
 
   /** A known issue: see journal/coordinators-rolled-back-in-place.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(withExceptions = KnownBug.class)
   void aRebootOfAllThatLosesNothingRecordsNoLoss() throws Exception {
     try (Group group = restorableGroup()) {
       group.startAll();
@@ -124,12 +125,10 @@ class RestorableGroupTest {
         harm(group, name, Disk.REBOOTED);
       }
       group.startAll();
-      assertThat(group.tape("m0").texts()).doesNotContain(Tape.RESTORED);
-    }
-  }
+      KnownBug.breaks(() -> assertThat(group.tape("m0").texts()).doesNotContain(Tape.RESTORED)); } } 
 
-  @Test
-  void aForcedVoteIsRecordedEvenOnADiskThatLooksIntact() throws Exception {
+@Test
+ void aForcedVoteIsRecordedEvenOnADiskThatLooksIntact() throws Exception {
     try (Group group = restorableGroup()) {
       loseAnEntryToAnOldDisk(group);
       await("the forced vote", () -> group.log("m2").forceVote());

@@ -56,10 +56,7 @@ public final class RestoreCommand implements Callable<Integer> {
     RuleRestore rules = new RuleRestore(coordinators, output, overwrite, report.putObject("rules"));
     try (BackupReader reader = new BackupReader(file);
         Progress progress = new Progress("restoring", Files.size(file) >> 20, " MB")) {
-      BackupPiece piece = reader.next();
-      if (!piece.getHead().equals(steps.head())) {
-        throw new IllegalArgumentException(file + " was replaced while it was being checked");
-      }
+BackupPiece piece = checkedHead(reader, steps);
       steps.send(piece);
       for (Schema stream : lacking) {
         coordinators.change("PUT", "/v1/streams/" + Nodes.segment(stream.name()), stream.text());
@@ -77,14 +74,34 @@ public final class RestoreCommand implements Callable<Integer> {
       for (SavedRule restored : rules.put(steps.head().getTakenMs())) {
         steps.send(BackupPiece.newBuilder().setRule(restored).build());
       }
-      for (; !piece.hasEnd(); piece = reader.next()) {
-        restore(steps, piece, report);
-        progress.reach(reader.position() >> 20);
-      }
+      restoreRest(RestorePass.ALL_BUT_OPEN_CASES, steps, piece, reader, report, progress);
+    }
+    try (BackupReader reader = new BackupReader(file);
+        Progress progress = new Progress("restoring open cases", Files.size(file) >> 20, " MB")) {
+      restoreRest(RestorePass.OPEN_CASES, steps, checkedHead(reader, steps), reader, report, progress);
     }
     boolean allLive = rules.await();
     output.result(report, () -> print(report));
     return allLive ? 0 : Failures.FOUND_WANTING;
+  }
+
+  private BackupPiece checkedHead(BackupReader reader, RestoreSteps steps) throws IOException {
+    BackupPiece piece = reader.next();
+    if (!piece.getHead().equals(steps.head())) {
+      throw new IllegalArgumentException(file + " was replaced after it had been checked");
+    }
+    return piece;
+  }
+
+  private void restoreRest(RestorePass pass, RestoreSteps steps, BackupPiece first, BackupReader reader, ObjectNode report, Progress progress)
+      throws IOException, InterruptedException {
+    for (BackupPiece piece = first; !piece.hasEnd(); piece = reader.next()) {
+      Optional<BackupPiece> part = pass.partOf(piece);
+      if (part.isPresent()) {
+        restore(steps, part.get(), report);
+      }
+      progress.reach(reader.position() >> 20);
+    }
   }
 
   /** The streams to put. It refuses a cluster whose own can't be reconciled with them. */

@@ -85,6 +85,9 @@ public final class RuleHistory {
   /** Some of the rows that {@link #noteAnswered} writes, to spare reading one for each alert. */
   private final Map<String, Long> answeredMs = new HashMap<>();
 
+  /** The last deletion. Its receipt is made when its row is in a batch, and not yet in the store. */
+  private Map<String, RuleSet.Deleted> justDeleted = Map.of();
+
   RuleHistory(KeyValueStore store) {
     this(store, new HashMap<>());
   }
@@ -268,10 +271,14 @@ public final class RuleHistory {
 
   void noteDeleted(String name, RuleSet.Deleted deleted) {
     unwritten.put(DELETED + name, Rows.of(deleted.version(), deleted.fromMs()));
+ justDeleted = Map.of(name, deleted);
   }
 
   Optional<RuleSet.Deleted> lastDeleted(String name) {
-    return Optional.ofNullable(get(DELETED + name))
+    if (justDeleted.containsKey(name)) {
+ return Optional.of(justDeleted.get(name));
+}
+ return Optional.ofNullable(get(DELETED + name))
         .map(row -> new RuleSet.Deleted((int) Rows.number(row, 2), Rows.number(row, 1)));
   }
 

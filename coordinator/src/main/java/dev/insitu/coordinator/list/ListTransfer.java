@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.list;
 
+import java.util.List;
+import dev.insitu.protocol.proto.ListEntry;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
@@ -23,6 +25,11 @@ final class ListTransfer {
   // the second.
   private static final long FIRST_PATIENCE_MS = 1_000;
   private static final long LAST_PATIENCE_MS = 16_000;
+
+  private static final int MOST_EARLIER_EXPIRY_BYTES = 64 << 10;
+
+  /** What an expiry takes in an update, besides its entry. */
+  private static final int EXPIRY_BYTES = 16;
 
   private record Sent(long atMs, int bytes) {}
 
@@ -191,10 +198,28 @@ final class ListTransfer {
     if (edits.getComplete() && head.getVersion().getNumber() > edits.getTo().getNumber()) {
       edits.setTo(head.getVersion());
     }
+    if (edits.getComplete() && head.getExpiriesSentFrom() > 0) {
+      // Only the edits of a run have expiries, and the site has got those at this level.
+      edits.setAllExpiries(
+          (run.getId() != 0 && head.getBaseVersion().getNumber() >= head.getExpiriesSentFrom())
+              || (held().getNumber() < head.getExpiriesSentFrom() && addEarlierExpiries(rows, head, edits)));
+    }
     sentRun = 0;
     // An upload that was committed during the scan has taken rows away.
     return rows.head().getBase().equals(head.getBase())
         ? ListUpdate.newBuilder().setEdits(edits.setChanges(changes.toBytes()))
         : null;
+  }
+
+  /** Sites were sent no expiry before level 12. Returns false if those are too many for one update. */
+  private static boolean addEarlierExpiries(ListRows rows, ListHead head, ListEdits.Builder edits) {
+    List<ListEntry> expiring = rows.expiring(MOST_EARLIER_EXPIRY_BYTES / EXPIRY_BYTES);
+    if (expiring.stream().mapToInt(it -> it.getTextBytes().size() + EXPIRY_BYTES).sum() >= MOST_EARLIER_EXPIRY_BYTES) {
+      return false;
+    }
+    expiring.stream()
+        .filter(it -> ListRows.counts(head, it))
+        .forEach(it -> edits.putExpiries(it.getText(), it.getExpiresMs()));
+    return true;
   }
 }

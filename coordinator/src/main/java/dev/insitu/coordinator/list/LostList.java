@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.list;
 
+import dev.insitu.protocol.proto.ListPage;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -61,7 +62,7 @@ public record LostList(
    * The edit that gives one of its entries the sites' expiry, and the reason that the log still
    * has. An upload would drop both. There is none for an entry that has been edited since the loss.
    */
-  public Optional<ListEntry> annotated(ListRows rows, Change entry, @Nullable Long expiresMs) {
+  public Optional<ListEntry> annotated(ListRows rows, Change entry, ListPage page) {
     ListEntry own = head.getVersion().getNumber() == 0 ? null : rows.editRow(entry.entry());
     ListEntry.Builder edit = ListEntry.newBuilder().setText(entry.text()).setPresent(true);
     if (own != null && ListRows.counts(head, own)) {
@@ -71,15 +72,14 @@ public record LostList(
       }
       edit.setReason(own.getReason());
       boolean sitesWereTold =
-          head.getExpiriesSentFrom() > 0 && editedIn >= head.getExpiriesSentFrom();
+          page.getAllExpiries() || (head.getExpiriesSentFrom() > 0 && editedIn >= head.getExpiriesSentFrom());
       if (!sitesWereTold && (own.hasExpiresMs() || own.getExpiryOf() > 0)) {
         // Only the log knows of this expiry, and may have carried it out already.
         edit.setExpiresMs(
             own.hasExpiresMs() ? own.getExpiresMs() : own.getVersion().getChangedMs());
       }
     }
-    if (expiresMs != null) {
-      edit.setExpiresMs(expiresMs);
+    if (page.containsExpiries(entry.text())) { edit.setExpiresMs(page.getExpiriesOrThrow(entry.text()));
     }
     return Optional.of(edit.build()).filter(ListRows::isAnnotated);
   }

@@ -201,6 +201,22 @@ class RestorePlannerTest {
   }
 
   @Test
+  void aVerdictComesBackBesideAnEarlierCaseThatWasReopened() {
+    other.apply(alert("each", "ana", 1));
+    edit(other, 1, CaseEdit.newBuilder().setStatus(CaseStatus.CASE_FALSE_ALARM));
+    other.apply(alert("each", "ana", 2));
+    edit(other, 2, CaseEdit.newBuilder().setAssignee("ivo"));
+    TestLog copy = other.copyOfFirst((int) other.state.appliedIndex() + 1, new InMemoryStore());
+    edit(other, 2, CaseEdit.newBuilder().setStatus(CaseStatus.CASE_FRAUD));
+    edit(other, 1, CaseEdit.newBuilder().setStatus(CaseStatus.CASE_OPEN));
+    restore(copy, backUp(otherStore));
+
+    assertThat(copy.state.cases().rows().from(0, 9))
+        .map(one -> List.of(one.getId(), one.getStatus(), CaseRows.alertCount(one)).toString())
+        .containsExactly("[1, CASE_OPEN, 1]", "[2, CASE_FRAUD, 1]");
+  }
+
+  @Test
   void retentionCountsRestoredRecordsAndRemovesNoYoungOneBeforeThem() {
     other.apply(alert("each", "old", 0), alert("each", "young", TAKEN_MS));
     long ownBytes = other.state.records().bytes();

@@ -26,7 +26,7 @@ final class TestBackups {
   static Map<RestorePlanner.Outcome, Long> restore(
       TestLog into, List<BackupPiece> pieces, long nowMs) {
     Map<RestorePlanner.Outcome, Long> outcomes = new HashMap<>();
-    for (BackupPiece piece : pieces) {
+    for (BackupPiece piece : inPasses(pieces)) {
       RestorePlanner planner = plan(into, pieces, piece, nowMs);
       planner.outcomes().forEach((outcome, count) -> outcomes.merge(outcome, count, Long::sum));
       List<Command> commands = new ArrayList<>(planner.commands());
@@ -37,6 +37,10 @@ final class TestBackups {
     return outcomes;
   }
 
+  private static List<BackupPiece> inPasses(List<BackupPiece> backup) {
+    return Stream.of(RestorePass.values()).flatMap(pass -> backup.stream().flatMap(piece -> pass.partOf(piece).stream())).toList();
+  }
+
   static RestorePlanner plan(TestLog into, List<BackupPiece> backup, BackupPiece piece, long nowMs) {
     RestorePlanner planner = new RestorePlanner(into.state, backup.get(0).getHead());
     planner.plan(piece, nowMs);
@@ -45,7 +49,7 @@ final class TestBackups {
 
   /** The restores take turns by chance, after each plan and each command. */
   static void restoreAtOnce(TestLog into, List<List<BackupPiece>> backups, long nowMs, RandomGenerator random) {
-    List<Restore> running = new ArrayList<>(backups.stream().map(it -> new Restore(into, it, nowMs)).toList());
+    List<Restore> running = new ArrayList<>(backups.stream().map(it -> new Restore(into, inPasses(it), nowMs)).toList());
     while (!running.isEmpty()) {
       Restore chosen = running.get(random.nextInt(running.size()));
       if (!chosen.step()) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.change;
 
+import dev.insitu.protocol.proto.ChangeReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -268,6 +269,20 @@ class ChangeHandlerTest {
                         "CREATE RULE r ON calls PARTITION BY caller WITHIN 1 HOUR HAVING COUNT(*) > "
                             + bound
                             + ";")));
+  }
+
+  @Test
+  void theReceiptOfADeletionNamesThatDeletion() {
+    for (int version = 1; version <= 2; version++) {
+      String text = "CREATE RULE r ON calls PARTITION BY caller WITHIN 1 HOUR HAVING COUNT(*) > 1;";
+      apply(new Command.PutRule(text, nowMs));
+      RequestStamp request = newRequest();
+      send(request, envelope(CommandBody.newBuilder().setChangeRule(ChangeRule.newBuilder().setName("r").setAtMs(nowMs))));
+
+      ChangeReceipt receipt = log.changes().receiptOf(request).orElseThrow();
+      assertThat(receipt.getRuleVersion()).isEqualTo(version);
+      assertThat(receipt.getDeletedMs()).isEqualTo(nowMs);
+    }
   }
 
   /** The tokens "a" and "b" administer. */

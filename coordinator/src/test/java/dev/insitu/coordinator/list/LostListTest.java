@@ -1,5 +1,14 @@
 package dev.insitu.coordinator.list;
 
+import java.util.Objects;
+import java.util.Map;
+import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.CommitListUpload;
+import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.protocol.proto.ListHolding;
+import dev.insitu.protocol.proto.ListPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.backup.RestorePlanner;
@@ -84,13 +93,14 @@ class LostListTest {
     hold("s0", LOST);
     hold("s1", LOST);
 
-    ListRows rows = log.lists().rows("hot");
+    ListPage page = ListPage.newBuilder().putExpiries("new", 8_000).putExpiries("late", 8_000).build();
+ ListRows rows = log.lists().rows("hot");
     assertThat(lost().floor()).isEqualTo(beforeTheLoss);
-    assertThat(lost().annotated(rows, Change.of("early", true), null))
+    assertThat(lost().annotated(rows, Change.of("early", true), ListPage.getDefaultInstance()))
         .contains(entry("early").setReason("ours").build());
-    assertThat(lost().annotated(rows, Change.of("new", true), 8_000L))
+    assertThat(lost().annotated(rows, Change.of("new", true), page))
         .contains(entry("new").setExpiresMs(8_000).build());
-    assertThat(lost().annotated(rows, Change.of("late", true), 8_000L)).isEmpty();
+    assertThat(lost().annotated(rows, Change.of("late", true), page)).isEmpty();
   }
 
   @Test
@@ -110,10 +120,48 @@ class LostListTest {
                 .flatMap(
                     text ->
                         lost()
-                            .annotated(log.lists().rows("hot"), Change.of(text, true), null)
+                            .annotated(log.lists().rows("hot"), Change.of(text, true), ListPage.getDefaultInstance())
                             .stream()))
         .extracting(ListEntry::getExpiresMs)
         .containsExactly(6_000L, 9_000L);
+  }
+
+  @Test
+  void butNotOnceTheSitesHaveBeenSentThemAll() {
+    log = foundedAt(1_000, FeatureLevel.V11);
+    edit(entry("guest").setExpiresMs(9_000), 2_000);
+    ListHolding holding = ListHolding.newBuilder().setList("hot").setHeld(log.lists().head("hot").getVersion()).build();
+    apply(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(12)));
+    edit(entry("other"), 3_000);
+
+    ListUpdate update = Objects.requireNonNull(new ListTransfer(log.lists(), holding, new SiteWindow()).next(true, 3_000));
+    assertThat(update.getEdits().getExpiriesMap()).isEqualTo(Map.of("guest", 9_000L));
+    assertThat(update.getEdits().getAllExpiries()).isTrue();
+
+    hold("s0", LOST);
+    hold("s1", LOST);
+    ListPage madeLasting = ListPage.newBuilder().setAllExpiries(true).build();
+    assertThat(lost().annotated(log.lists().rows("hot"), Change.of("guest", true), madeLasting)).isEmpty();
+  }
+
+  @Test
+  void aLostChangeThatOnlyOneSiteHoldsStopsEditsUntilTheListIsPutAgain() {
+    edit(entry("a"), 2_000);
+    apply(new Command.Restored(log.appliedIndex(), 6_000));
+    hold("s0", LOST);
+    hold("s1", log.lists().head("hot").getVersion());
+    List<Command> edit = List.of(ListCommands.edit("hot", entry("b").build(), 7_000));
+
+    assertThat(LostList.find(log, "hot")).isEmpty();
+    assertThat(log.lists().holdersOfLostChanges(log.lists().head("hot"))).containsExactly("s0");
+    assertThat(log.changes().obstacleTo(edit)).contains(ChangeOutcome.CHANGE_LIST_INCOMPLETE);
+
+    assertThat(log.changes().obstacleTo(List.of(ListCommands.begin("hot", 2)))).isEmpty();
+    apply(ListCommands.begin("hot", 2));
+    apply(ListCommands.stage("hot", 2, 0, ChangeWriter.piece(List.of(Change.of("c", true)).iterator(), ChangeWriter.PIECE_BYTES)));
+    apply(ListCommands.commit(CommitListUpload.newBuilder().setList("hot").setBase(ListRun.newBuilder().setId(2).setPieces(1).setChanges(1)).setAtMs(6_500)));
+    assertThat(log.lists().holdersOfLostChanges(log.lists().head("hot"))).isEmpty();
+    assertThat(log.changes().obstacleTo(edit)).isEmpty();
   }
 
   @Test

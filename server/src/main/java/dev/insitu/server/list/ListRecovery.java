@@ -144,7 +144,7 @@ public final class ListRecovery implements AutoCloseable {
         break;
       }
       appender.addAll(pieces(list, run, entries));
-      appender.addAll(annotations(lost, run.getId(), entries, page.getExpiriesMap()));
+      appender.addAll(annotations(lost, run.getId(), entries, page));
       last = entries.get(entries.size() - 1).text();
     }
     if (run.getPieces() == 0) {
@@ -191,7 +191,7 @@ public final class ListRecovery implements AutoCloseable {
   }
 
   private List<Command> annotations(
-      LostList lost, long upload, List<Change> entries, Map<String, Long> expiries) {
+      LostList lost, long upload, List<Change> entries, ListPage page) {
     ListRows rows = state.lists().rows(lost.head().getName());
     EditList edit =
         EditList.newBuilder()
@@ -202,7 +202,7 @@ public final class ListRecovery implements AutoCloseable {
             .setOnlyDuring(upload)
             .build();
     return entries.stream()
-        .flatMap(entry -> lost.annotated(rows, entry, expiries.get(entry.text())).stream())
+        .flatMap(entry -> lost.annotated(rows, entry, page).stream())
         .map(entry -> ListCommands.edit(edit.toBuilder().setEntry(entry)))
         .toList();
   }

@@ -1,5 +1,6 @@
 package dev.insitu.server.alertlog;
 
+import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -107,7 +108,7 @@ class LogWitnessesTest {
 
   /** A known issue where the machines' memory is gone too: see journal/rollback-in-place.md. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
+  @ExpectedToFail(withExceptions = KnownBug.class)
   void aRollbackThatNoWitnessOutlivesIsNoticed() {
     publish(2);
     int copy = entries.size();
@@ -115,12 +116,10 @@ class LogWitnessesTest {
     publish(1);
     cutOff.clear();
     restartWith(copy);
-    pass();
-    assertThat(lossesFrom(3)).isOne();
-  }
+    pass(); KnownBug.breaks(() -> assertThat(lossesFrom(3)).isOne()); } 
 
-  @Test
-  void aReaderCanNotMakeUpALossAndIsToldOfAnotherLog() {
+@Test
+ void aReaderCanNotMakeUpALossAndIsToldOfAnotherLog() {
     publish(3);
     Seen seen = new ReaderWitnesses(state).before(3).orElseThrow();
     Seen beyond = new Seen(9, seen.content(), seen.seal());

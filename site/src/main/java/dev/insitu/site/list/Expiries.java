@@ -24,6 +24,20 @@ final class Expiries {
   /** The pieces of a copy that is being written may be out of date for these entries. */
   private @Nullable Set<String> editedDuringCopy;
 
+  /** Those that were set before feature level 12 were not sent with their entries. */
+  private boolean wasSentAll;
+
+  private boolean overflowed;
+
+  /** Whether every other entry is known to be lasting. */
+  boolean areAll() {
+    return wasSentAll && !overflowed;
+  }
+
+  void noteSentAll(boolean sentAll) {
+    wasSentAll |= sentAll;
+  }
+
   int size() {
     return expiresMs.size();
   }
@@ -41,6 +55,7 @@ final class Expiries {
 
   void clear() {
     expiresMs.clear();
+ overflowed = false;
     editedDuringCopy = null;
   }
 
@@ -72,6 +87,8 @@ final class Expiries {
   private void put(String entry, long atMs) {
     if (expiresMs.size() < MOST_ENTRIES) {
       expiresMs.put(entry, atMs);
-    }
+ } else {
+ overflowed = true;
+ }
   }
 }

@@ -182,6 +182,7 @@ final class HeldList {
       expiries.clear();
     }
     expiries.edit(changes, edits.getExpiriesMap());
+ expiries.noteSentAll(edits.getAllExpiries());
     Contents contents = before.contents().with(changes);
     receivedMs = place.atMs();
     transfer =
@@ -214,7 +215,8 @@ final class HeldList {
       return;
     }
     expiries.copy(piece.getExpiriesMap(), copy.run().isComplete());
-    if (copy.run().isComplete()) {
+ expiries.noteSentAll(piece.getAllExpiries());
+ if (copy.run().isComplete()) {
       copy.contents().finishCopy();
       anchor = copy.anchor();
       copy = null;

@@ -116,7 +116,7 @@ public final class SiteLists {
         .setId(question.getId())
         .setVersion(list.latest().version())
         .setChanges(changes)
-        .putAllExpiries(list.expiries.of(changes))
+        .putAllExpiries(list.expiries.of(changes)).setAllExpiries(list.expiries.areAll())
         .build();
   }
 

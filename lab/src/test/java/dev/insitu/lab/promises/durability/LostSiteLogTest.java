@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.durability;
 
+import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -197,6 +198,20 @@ class LostSiteLogTest {
     assertThat(read(0)).doesNotContain(lost.firstSeq());
     assertThat(stage.gaps()).isEmpty();
     KnownBug.breaks(() -> assertThat(member().site().entryToAcceptLoss()).isPresent());
+  }
+
+  /** A known issue: see journal/losses-that-look-like-restarts.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aSiteThatIsRolledBackWhileCutOffUsesNoNumberAgain() {
+    int copy = member().log.length();
+    long lost = save("s2", "+lost", 0.9);
+    stage.cut("s2");
+    restart(member().log::restore, copy, 3_000);
+    stage.pass(20_000);
+    long next = save("s2", "+meanwhile", 0.9);
+
+    KnownBug.breaks(() -> assertThat(next).isGreaterThan(lost));
   }
 
   /** No coordinator has heard of the batch, so only its receipt can show it. */
