@@ -24,7 +24,7 @@ And retention searched for one boundary in time, which could have removed a new 
 ## What is overwritten
 
 After a loss the sites bring back rules and hold lists that are newer than the backup. Putting the backup's back by default would undo those silently. So what differs is kept and named, and `--overwrite` replaces it.
-The price is that a second restore takes the first one's changes for an operator's.
+What a restore has put [keeps its date](restored-rule-counted-as-changed.md), and so is not taken for an operator's change.
 
 ## What went wrong
 

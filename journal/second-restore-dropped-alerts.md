@@ -4,7 +4,7 @@
 
 **Cause.** A record whose offset was taken had one spare offset, worked out from its backup's size. If another backup had used that, the planner took it for this record.
 
-**Fix.** A record is present only if the log has that match or that gap (`RecordPlacer`). Any other goes to offsets that are vacant. An alert that another stands for under `QUIET` is reported as `quieted`.
+**Fix.** A record is present only if the log has that match or that gap (`RecordPlacer`). Any other goes to offsets that are vacant. So does [an alert within the `QUIET` of another](restore-left-out-a-quieted-alert.md).
 
 **Cost.** Each lacking alert takes a lookup of its key, where only those of the last hour did. That was not timed.
 

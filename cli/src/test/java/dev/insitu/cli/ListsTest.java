@@ -274,7 +274,9 @@ class ListsTest {
   @Order(8)
   void aLostChangeThatOnlyOneSiteHoldsStaysThereUntilTheListIsPutAgain() throws Exception {
     for (LocalNode node : killCoordinators()) {
-      assertThat(new ProcessBuilder("cp", "-a", node.data(), node.data() + ".copy").start().waitFor()).isZero();
+      assertThat(
+              new ProcessBuilder("cp", "-a", node.data(), node.data() + ".copy").start().waitFor())
+          .isZero();
     }
     cluster.run("cluster", "cut", "s1");
     startCoordinators();
@@ -288,9 +290,11 @@ class ListsTest {
     startCoordinators();
 
     String holders = "\"holding_lost_changes\":[\"s0\"]";
-    TestCluster.await(() -> cluster.attempt("lists", "show", "trusted", "--json").out().contains(holders));
+    TestCluster.await(
+        () -> cluster.attempt("lists", "show", "trusted", "--json").out().contains(holders));
     assertThat(cluster.run("lists", "show", "trusted", "--json").out()).contains(holders);
-    assertThat(cluster.attempt("lists", "add", "trusted", "next").err()).contains("has lost changes", "--site s0 --entries");
+    assertThat(cluster.attempt("lists", "add", "trusted", "next").err())
+        .contains("has lost changes", "--site s0 --entries");
 
     String saved = String.join("\n", entries("trusted", "--site", "s0"));
     cluster.run("lists", "put", "trusted", cluster.file("saved.txt", saved));

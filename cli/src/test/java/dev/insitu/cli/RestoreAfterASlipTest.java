@@ -104,7 +104,8 @@ class RestoreAfterASlipTest {
   }
 
   private static void putRuleWith(int count) throws IOException {
-    String text = "CREATE RULE dated ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= %d WITH PROBABILITY >= 1;";
+    String text =
+        "CREATE RULE dated ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(*) >= %d WITH PROBABILITY >= 1;";
     cluster.run("rules", "put", cluster.file("dated.sql", text.formatted(count)));
   }
 

@@ -27,7 +27,8 @@ public final class AlertTail {
     }
     Command.Published record = item.record();
     return record instanceof Command.Alert alert
-        ? choice.admitsRule(alert.rule()) && choice.admitsSeverity(coordinator.severityOf(item.offset(), alert))
+        ? choice.admitsRule(alert.rule())
+            && choice.admitsSeverity(coordinator.severityOf(item.offset(), alert))
         : record.rule().isEmpty() || choice.admitsRule(record.rule());
   }
 

@@ -1,12 +1,12 @@
 package dev.insitu.replication;
 
-import dev.insitu.testing.KnownBug;
 import static dev.insitu.replication.Group.await;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.replication.disk.LogFolder;
 import dev.insitu.replication.election.VoteGate;
+import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,10 +125,12 @@ class RestorableGroupTest {
         harm(group, name, Disk.REBOOTED);
       }
       group.startAll();
-      KnownBug.breaks(() -> assertThat(group.tape("m0").texts()).doesNotContain(Tape.RESTORED)); } } 
+      KnownBug.breaks(() -> assertThat(group.tape("m0").texts()).doesNotContain(Tape.RESTORED));
+    }
+  }
 
-@Test
- void aForcedVoteIsRecordedEvenOnADiskThatLooksIntact() throws Exception {
+  @Test
+  void aForcedVoteIsRecordedEvenOnADiskThatLooksIntact() throws Exception {
     try (Group group = restorableGroup()) {
       loseAnEntryToAnOldDisk(group);
       await("the forced vote", () -> group.log("m2").forceVote());

@@ -1,6 +1,5 @@
 package dev.insitu.api.routes;
 
-import java.util.function.BiFunction;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -23,7 +22,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.function.Function;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
@@ -39,7 +38,8 @@ public final class RecordJson {
 
   /** A stream only gains columns at its end, so its latest version names those of any record. */
   public RecordJson(
-      Supplier<List<Schema>> streams, BiFunction<Long, Command.Alert, Optional<Severity>> severities) {
+      Supplier<List<Schema>> streams,
+      BiFunction<Long, Command.Alert, Optional<Severity>> severities) {
     this.streams = streams;
     this.severities = severities;
   }
@@ -52,7 +52,8 @@ public final class RecordJson {
   public RecordJson(Script script) {
     this(
         script::streams,
-        (offset, alert) -> script.rules().stream()
+        (offset, alert) ->
+            script.rules().stream()
                 .filter(it -> it.name().equals(alert.rule()))
                 .findAny()
                 .flatMap(Rule::severity));

@@ -1,6 +1,5 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.protocol.proto.SavedRule;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -12,6 +11,7 @@ import dev.insitu.api.http.Route;
 import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.catalog.RuleVersion;
+import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
 import java.io.IOException;
@@ -136,7 +136,8 @@ final class VersionRoutes {
     }
   }
 
-  private static void writeNamesakes(JsonGenerator json, List<SavedRule> namesakes) throws IOException {
+  private static void writeNamesakes(JsonGenerator json, List<SavedRule> namesakes)
+      throws IOException {
     if (namesakes.isEmpty()) {
       return;
     }

@@ -115,7 +115,13 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   @Override
   public List<RuleHistory.Recorded> versionsOf(String name) {
     return List.of(
-        new RuleHistory.Recorded(7, TWO_PREMIUM_CALLS, OptionalLong.of(1), OptionalLong.of(2), OptionalLong.empty(), List.of()));
+        new RuleHistory.Recorded(
+            7,
+            TWO_PREMIUM_CALLS,
+            OptionalLong.of(1),
+            OptionalLong.of(2),
+            OptionalLong.empty(),
+            List.of()));
   }
 
   @Override

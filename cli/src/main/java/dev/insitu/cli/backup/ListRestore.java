@@ -1,15 +1,15 @@
 package dev.insitu.cli.backup;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import dev.insitu.cli.client.Query;
-import dev.insitu.protocol.clock.Time;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.api.backup.BackupReader;
 import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Query;
 import dev.insitu.coordinator.backup.ListDigest;
 import dev.insitu.host.Folders;
 import dev.insitu.ingest.ListFile;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.BackupPiece;
 import dev.insitu.protocol.proto.ListComparison;
@@ -24,9 +24,7 @@ import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.List;
 import java.util.Set;
 
 /**
@@ -41,7 +39,12 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
     try {
       ListRestore restore =
           new ListRestore(steps, folder.resolve("entries"), folder.resolve("annotations"));
-      long nowMs = steps.coordinators().clusterTime().map(Long::parseLong).orElseThrow(() -> new IOException("no coordinator knows the time yet"));
+      long nowMs =
+          steps
+              .coordinators()
+              .clusterTime()
+              .map(Long::parseLong)
+              .orElseThrow(() -> new IOException("no coordinator knows the time yet"));
       return restore.put(restore.unpack(first, reader, nowMs), overwrite, nowMs);
     } finally {
       Folders.delete(folder);
@@ -49,14 +52,16 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
   }
 
   /** It leaves out the entries that have expired since the backup. */
-  private ListComparison unpack(SavedList first, BackupReader reader, long nowMs) throws IOException {
+  private ListComparison unpack(SavedList first, BackupReader reader, long nowMs)
+      throws IOException {
     ListComparison.Builder list =
         ListComparison.newBuilder().setName(first.getName()).setVersion(first.getVersion());
     try (Writer lines = Files.newBufferedWriter(entries);
         OutputStream notes = Files.newOutputStream(annotations)) {
       for (SavedList part = first; ; part = reader.next().getList()) {
         Set<String> expired = new HashSet<>();
-        SavedList.Builder lasting = SavedList.newBuilder().setName(part.getName()).setVersion(part.getVersion());
+        SavedList.Builder lasting =
+            SavedList.newBuilder().setName(part.getName()).setVersion(part.getVersion());
         for (ListEntry entry : part.getAnnotatedList()) {
           if (entry.hasExpiresMs() && entry.getExpiresMs() <= nowMs) {
             expired.add(entry.getText());

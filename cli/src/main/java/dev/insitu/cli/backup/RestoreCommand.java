@@ -12,7 +12,9 @@ import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.RuleRestore;
 import dev.insitu.cli.rules.StreamsCommand;
 import dev.insitu.coordinator.backup.EventLayouts;
+import dev.insitu.coordinator.backup.RestorePass;
 import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import java.io.IOException;
@@ -56,7 +58,7 @@ public final class RestoreCommand implements Callable<Integer> {
     RuleRestore rules = new RuleRestore(coordinators, output, overwrite, report.putObject("rules"));
     try (BackupReader reader = new BackupReader(file);
         Progress progress = new Progress("restoring", Files.size(file) >> 20, " MB")) {
-BackupPiece piece = checkedHead(reader, steps);
+      BackupPiece piece = checkedHead(reader, steps);
       steps.send(piece);
       for (Schema stream : lacking) {
         coordinators.change("PUT", "/v1/streams/" + Nodes.segment(stream.name()), stream.text());
@@ -78,7 +80,8 @@ BackupPiece piece = checkedHead(reader, steps);
     }
     try (BackupReader reader = new BackupReader(file);
         Progress progress = new Progress("restoring open cases", Files.size(file) >> 20, " MB")) {
-      restoreRest(RestorePass.OPEN_CASES, steps, checkedHead(reader, steps), reader, report, progress);
+      restoreRest(
+          RestorePass.OPEN_CASES, steps, checkedHead(reader, steps), reader, report, progress);
     }
     boolean allLive = rules.await();
     output.result(report, () -> print(report));
@@ -93,7 +96,13 @@ BackupPiece piece = checkedHead(reader, steps);
     return piece;
   }
 
-  private void restoreRest(RestorePass pass, RestoreSteps steps, BackupPiece first, BackupReader reader, ObjectNode report, Progress progress)
+  private void restoreRest(
+      RestorePass pass,
+      RestoreSteps steps,
+      BackupPiece first,
+      BackupReader reader,
+      ObjectNode report,
+      Progress progress)
       throws IOException, InterruptedException {
     for (BackupPiece piece = first; !piece.hasEnd(); piece = reader.next()) {
       Optional<BackupPiece> part = pass.partOf(piece);

@@ -118,13 +118,20 @@ public final class Nodes {
   }
 
   /** The same, as if it had been asked for at an earlier instant. */
-  public JsonNode upload(String path, Path file, long askedMs) throws IOException, InterruptedException {
+  public JsonNode upload(String path, Path file, long askedMs)
+      throws IOException, InterruptedException {
     return upload(path, file, Optional.of(Long.toString(askedMs)));
   }
 
-  private JsonNode upload(String path, Path file, Optional<String> askedMs) throws IOException, InterruptedException {
+  private JsonNode upload(String path, Path file, Optional<String> askedMs)
+      throws IOException, InterruptedException {
     Duration limit = uploadLimit(Files.size(file));
-    return call("PUT", path, HttpRequest.BodyPublishers.ofFile(file), limit, headersOfChange(askedMs, "Content-Type", "text/plain"));
+    return call(
+        "PUT",
+        path,
+        HttpRequest.BodyPublishers.ofFile(file),
+        limit,
+        headersOfChange(askedMs, "Content-Type", "text/plain"));
   }
 
   /** Adds the headers that all tries of one change share: its identity, and cluster time. */

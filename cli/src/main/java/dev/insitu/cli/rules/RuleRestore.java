@@ -1,22 +1,22 @@
 package dev.insitu.cli.rules;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.ArrayList;
-import java.util.OptionalInt;
-import dev.insitu.coordinator.catalog.RestoredVersions;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
+import dev.insitu.coordinator.catalog.RestoredVersions;
 import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /**
@@ -71,14 +71,15 @@ public final class RuleRestore {
         version = put(name, rule, update);
       }
       if (version.isPresent() && !changed) {
-        restored.add(saved.toBuilder().setChangedMs(changedMs).setRestoredAs(version.getAsInt()).build());
+        restored.add(
+            saved.toBuilder().setChangedMs(changedMs).setRestoredAs(version.getAsInt()).build());
       }
     }
     rules.names().stream()
         .filter(name -> !wanted.containsKey(name))
         .sorted()
         .forEach(name -> outcomes.put(name, "not in the backup"));
- return restored;
+    return restored;
   }
 
   private OptionalInt put(String name, Rule rule, RulesUpdate update)
@@ -93,7 +94,7 @@ public final class RuleRestore {
     } catch (Nodes.Refused refused) {
       output.note(name + " was refused: " + refused.getMessage());
       outcomes.put(name, "refused");
- return OptionalInt.empty();
+      return OptionalInt.empty();
     }
   }
 

@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.backup;
 
-import dev.insitu.coordinator.catalog.RestoredVersions;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.catalog.NamedRule;
+import dev.insitu.coordinator.catalog.RestoredVersions;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.catalog.Rulebook;
@@ -103,7 +103,7 @@ public final class BackupPieces {
 
   private void addRule(String name, int version, long takenMs) {
     NamedRule named = rules.rule(name);
- RestoredVersions restored = rules.history().restored();
+    RestoredVersions restored = rules.history().restored();
     RuleVersion refused = named.refusal() == null ? null : named.candidate();
     if (refused != null && refused.version() == version) {
       return;

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.backup;
 
-import java.util.stream.Stream;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.AlertedEnds;
@@ -11,12 +10,9 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.rules.Rule;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,8 +28,8 @@ final class RecordPlacer {
   private @Nullable Set<Command.Published> gaps;
 
   RecordPlacer(AlertLogStateMachine state, RecordLog log, long nowMs) {
- this.nowMs = nowMs;
- this.state = state;
+    this.nowMs = nowMs;
+    this.state = state;
     this.log = log;
   }
 
@@ -63,7 +59,9 @@ final class RecordPlacer {
             || recordsOf(record).anyMatch(item -> item.offset() > offset));
   }
 
-  /** Only its own match stands for an alert. Another within its QUIET has another id and evidence. */
+  /**
+   * Only its own match stands for an alert. Another within its QUIET has another id and evidence.
+   */
   private boolean isElsewhere(Command.Alert alert) {
     AlertedEnds ends = state.alertedEnds(alert.rule(), alert.key());
     if (!alert.revision() && ends.contains(alert.endMs())) {
@@ -76,7 +74,8 @@ final class RecordPlacer {
     return mayBeInLog
         && recordsOf(alert)
             .map(item -> (Command.Alert) item.record())
-            .anyMatch(own -> alert.revision() ? own.raisedAtMs() >= alert.raisedAtMs() : !own.revision());
+            .anyMatch(
+                own -> alert.revision() ? own.raisedAtMs() >= alert.raisedAtMs() : !own.revision());
   }
 
   private Stream<AlertPage.Item> recordsOf(Command.Alert match) {

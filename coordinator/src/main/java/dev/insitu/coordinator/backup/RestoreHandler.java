@@ -1,10 +1,5 @@
 package dev.insitu.coordinator.backup;
 
-import dev.insitu.protocol.proto.SavedRecords;
-import java.util.Objects;
-import dev.insitu.protocol.proto.RestoreTurn;
-import dev.insitu.coordinator.log.StateMaps;
-import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.alerts.AlertHandler;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.cases.CaseHandler;
@@ -13,12 +8,17 @@ import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.StateHandler;
+import dev.insitu.coordinator.log.StateMap;
+import dev.insitu.coordinator.log.StateMaps;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BeginRestore;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.LogExtent;
+import dev.insitu.protocol.proto.RestoreTurn;
+import dev.insitu.protocol.proto.SavedRecords;
+import java.util.Objects;
 
 /**
  * Merges a backup into the log. It only ever adds what the log lacks, so each command may come
@@ -33,7 +33,8 @@ public final class RestoreHandler implements StateHandler {
   private final StateMap<RestoreTurn> turns;
   private volatile RestoreTurn shownTurn = RestoreTurn.getDefaultInstance();
 
-  public RestoreHandler(StateMaps maps,
+  public RestoreHandler(
+      StateMaps maps,
       RecordLog records,
       AlertHandler alerts,
       CaseHandler cases,
@@ -44,7 +45,7 @@ public final class RestoreHandler implements StateHandler {
     this.cases = cases;
     this.rules = rules;
     this.gaps = gaps;
- turns = maps.ofRows("restore turn", RestoreTurn.parser());
+    turns = maps.ofRows("restore turn", RestoreTurn.parser());
   }
 
   @Override

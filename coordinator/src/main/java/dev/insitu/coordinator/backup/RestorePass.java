@@ -1,15 +1,15 @@
 package dev.insitu.coordinator.backup;
 
-import java.util.Optional;
-import java.util.List;
-import dev.insitu.protocol.proto.CaseStatus;
-import dev.insitu.protocol.proto.SavedCases;
-import dev.insitu.protocol.proto.SavedCase;
 import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.CaseStatus;
+import dev.insitu.protocol.proto.SavedCase;
+import dev.insitu.protocol.proto.SavedCases;
+import java.util.List;
+import java.util.Optional;
 
 /**
- * A restore goes through a backup's cases twice. Two open cases of a key become one, so an open case
- * must come after any part that closes the other.
+ * A restore goes through a backup's cases twice. Two open cases of a key become one, so an open
+ * case must come after any part that closes the other.
  */
 public enum RestorePass {
   ALL_BUT_OPEN_CASES,
@@ -22,8 +22,10 @@ public enum RestorePass {
     }
     List<SavedCase> cases =
         piece.getCases().getCasesList().stream()
-            .filter(it -> (it.getHead().getStatus() == CaseStatus.CASE_OPEN) == (this == OPEN_CASES))
+            .filter(
+                it -> (it.getHead().getStatus() == CaseStatus.CASE_OPEN) == (this == OPEN_CASES))
             .toList();
-    return Optional.of(BackupPiece.newBuilder().setCases(SavedCases.newBuilder().addAllCases(cases)).build());
+    return Optional.of(
+        BackupPiece.newBuilder().setCases(SavedCases.newBuilder().addAllCases(cases)).build());
   }
 }

@@ -1,10 +1,5 @@
 package dev.insitu.coordinator.backup;
 
-import java.util.concurrent.ThreadLocalRandom;
-import dev.insitu.protocol.proto.ListVersion;
-import dev.insitu.protocol.proto.LogExtent;
-import dev.insitu.protocol.proto.RestoreTurn;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -15,6 +10,7 @@ import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.message.Command;
@@ -29,6 +25,9 @@ import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ListComparison;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.protocol.proto.LogExtent;
+import dev.insitu.protocol.proto.RestoreTurn;
 import dev.insitu.protocol.proto.SavedCase;
 import dev.insitu.protocol.proto.SavedCases;
 import dev.insitu.protocol.proto.SavedList;
@@ -43,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 
 /**
@@ -99,7 +99,8 @@ public final class RestorePlanner {
    * once all commands are applied, and then plan the piece anew.
    */
   public boolean wasOvertaken() {
-    return commands.stream().anyMatch(it -> ((Command.Envelope) it).body().getRestoreRecords().hasTurn())
+    return commands.stream()
+            .anyMatch(it -> ((Command.Envelope) it).body().getRestoreRecords().hasTurn())
         && state.restoreTurn().getPlan() != turn.getPlan();
   }
 
@@ -187,9 +188,9 @@ public final class RestorePlanner {
     EventLayouts layouts = new EventLayouts(head, state.catalog().streams());
     SavedRecords.Builder command = SavedRecords.newBuilder().setShadow(saved.getShadow());
     if (logChecksPlans()) {
- command.setTurn(turn);
- }
- int bytes = 0;
+      command.setTurn(turn);
+    }
+    int bytes = 0;
     for (SavedRecord record : saved.getRecordsList()) {
       Command.Published published = RecordLog.decode(record);
       Outcome outcome = placer.outcomeOf(record, published);
@@ -319,7 +320,8 @@ public final class RestorePlanner {
     }
     Optional<AlertPage.Item> own =
         alert.hasOffset() && alert.getOffset() >= log.firstOffset()
-            ? finder.ofMatch(log, alert.getRule(), key, alert.getEndMs()).stream().reduce((earlier, later) -> later)
+            ? finder.ofMatch(log, alert.getRule(), key, alert.getEndMs()).stream()
+                .reduce((earlier, later) -> later)
             : Optional.empty();
     return own.map(item -> CaseRows.summaryOf(item.offset(), (Command.Alert) item.record()))
         .orElseGet(() -> alert.toBuilder().clearOffset().build());

@@ -148,7 +148,7 @@ final class CaseDraft {
   void write(Batch batch, CaseWriter writer) {
     if (stored != null && isBlank()) {
       writer.delete(batch, stored);
- CaseWriter.retireId(batch, stored);
+      CaseWriter.retireId(batch, stored);
       return;
     }
     if (head.getId() == 0) {

@@ -44,7 +44,8 @@ public final class CaseMerge {
         .forEach(one -> ofKey.add(CaseDraft.ofStored(rows, one)));
     merged =
         openedAt(head.getOpenedMs())
-            .orElseGet(() -> create(head.toBuilder().setId(rows.mayHaveItsId(head) ? head.getId() : 0)));
+            .orElseGet(
+                () -> create(head.toBuilder().setId(rows.mayHaveItsId(head) ? head.getId() : 0)));
     merge();
   }
 
@@ -105,7 +106,10 @@ public final class CaseMerge {
     }
   }
 
-  /** Returns the one that is left. That is the log's own if somebody works on it, or if the other has lost its id. */
+  /**
+   * Returns the one that is left. That is the log's own if somebody works on it, or if the other
+   * has lost its id.
+   */
   private static CaseDraft join(CaseDraft restored, CaseDraft own) {
     CaseDraft kept = own.edits().isEmpty() && restored.head.getId() != 0 ? restored : own;
     (kept == own ? restored : own).dissolveInto(kept);

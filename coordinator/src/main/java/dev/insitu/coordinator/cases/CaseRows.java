@@ -49,7 +49,8 @@ public final class CaseRows {
 
   /** Whether no other case has a backup's case's id, or had it until a restore dissolved it. */
   boolean mayHaveItsId(Case saved) {
-    return find(saved.getId()).or(() -> get(Case.parser(), retiredKey(saved.getId()))).stream().allMatch(own -> isSame(own, saved));
+    return find(saved.getId()).or(() -> get(Case.parser(), retiredKey(saved.getId()))).stream()
+        .allMatch(own -> isSame(own, saved));
   }
 
   static byte[] caseKey(long id) {

@@ -1,19 +1,19 @@
 package dev.insitu.coordinator.catalog;
 
-import dev.insitu.rules.Rule;
-import java.util.stream.Stream;
-import java.util.Comparator;
-import java.util.OptionalLong;
-import java.util.Optional;
-import java.util.List;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.rules.Severity;
-import dev.insitu.protocol.codec.Protos;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.coordinator.log.Rows;
-import dev.insitu.protocol.proto.Namesakes;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.Protos;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.Namesake;
+import dev.insitu.protocol.proto.Namesakes;
 import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Severity;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.Stream;
 
 /**
  * The part of the {@link RuleHistory} that restores write. A version keeps its number, which its
@@ -64,7 +64,8 @@ public final class RestoredVersions {
         addNamesake(saved);
       } else {
         history.write(
-            UNDATED + saved.getVersion() + "/" + name, RuleHistory.encode(RuleHistory.parse(saved)));
+            UNDATED + saved.getVersion() + "/" + name,
+            RuleHistory.encode(RuleHistory.parse(saved)));
       }
       return;
     }
@@ -90,7 +91,8 @@ public final class RestoredVersions {
         Namesake.newBuilder()
             .setRule(saved)
             .setSeverity(RuleHistory.parse(saved).severity().map(Severity::name).orElse("")));
-    history.write(NAMESAKES + saved.getVersion() + "/" + saved.getName(), row.build().toByteArray());
+    history.write(
+        NAMESAKES + saved.getVersion() + "/" + saved.getName(), row.build().toByteArray());
   }
 
   /** The other texts that this number has had in backups. */
@@ -107,10 +109,13 @@ public final class RestoredVersions {
     // Of the versions that were in force then, it is the one that ended first.
     long atMs = Math.min(restored.endMs(), restored.raisedAtMs());
     Namesake own =
-        Namesake.newBuilder().setRule(history.tenureOf(restored.rule(), restored.version())).build();
+        Namesake.newBuilder()
+            .setRule(history.tenureOf(restored.rule(), restored.version()))
+            .build();
     return Stream.concat(namesakes.stream(), Stream.of(own))
         .filter(it -> it.getRule().hasUntilMs())
-.filter(it -> it.getRule().getFromMs() <= restored.endMs() && atMs <= it.getRule().getUntilMs())
+        .filter(
+            it -> it.getRule().getFromMs() <= restored.endMs() && atMs <= it.getRule().getUntilMs())
         .min(Comparator.comparingLong(it -> it.getRule().getUntilMs()))
         .filter(namesakes::contains);
   }

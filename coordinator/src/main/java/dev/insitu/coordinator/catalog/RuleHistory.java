@@ -64,7 +64,13 @@ public final class RuleHistory {
    * @param changedMs if a restore has put it, when a user made the change that it brought back
    * @param namesakes the other texts that its number has had in backups
    */
-  public record Recorded(int version, String text, OptionalLong fromMs, OptionalLong untilMs, OptionalLong changedMs, List<SavedRule> namesakes) {}
+  public record Recorded(
+      int version,
+      String text,
+      OptionalLong fromMs,
+      OptionalLong untilMs,
+      OptionalLong changedMs,
+      List<SavedRule> namesakes) {}
 
   /**
    * @param lastVersion 0 if no rule has had this name
@@ -85,7 +91,9 @@ public final class RuleHistory {
   /** Some of the rows that {@link #noteAnswered} writes, to spare reading one for each alert. */
   private final Map<String, Long> answeredMs = new HashMap<>();
 
-  /** The last deletion. Its receipt is made when its row is in a batch, and not yet in the store. */
+  /**
+   * The last deletion. Its receipt is made when its row is in a batch, and not yet in the store.
+   */
   private Map<String, RuleSet.Deleted> justDeleted = Map.of();
 
   RuleHistory(KeyValueStore store) {
@@ -165,15 +173,16 @@ public final class RuleHistory {
             int version = Integer.parseInt(key.split("/", -1)[1]);
             ByteReader in = new ByteReader(row);
             in.readString();
- String text = in.readString();
- byte[] tenure = get(TENURES + version + "/" + name);
+            String text = in.readString();
+            byte[] tenure = get(TENURES + version + "/" + name);
             versions.add(
                 new Recorded(
-                    version, text,
+                    version,
+                    text,
                     tenure == null ? OptionalLong.empty() : OptionalLong.of(Rows.number(tenure, 2)),
-                    tenure == null
-                        ? OptionalLong.empty()
-                        : OptionalLong.of(Rows.number(tenure, 1)), restored().changedMs(name, version, text), restored().namesakesOf(name, version)));
+                    tenure == null ? OptionalLong.empty() : OptionalLong.of(Rows.number(tenure, 1)),
+                    restored().changedMs(name, version, text),
+                    restored().namesakesOf(name, version)));
           }
         });
     versions.sort(Comparator.comparingInt(Recorded::version).reversed());
@@ -271,14 +280,14 @@ public final class RuleHistory {
 
   void noteDeleted(String name, RuleSet.Deleted deleted) {
     unwritten.put(DELETED + name, Rows.of(deleted.version(), deleted.fromMs()));
- justDeleted = Map.of(name, deleted);
+    justDeleted = Map.of(name, deleted);
   }
 
   Optional<RuleSet.Deleted> lastDeleted(String name) {
     if (justDeleted.containsKey(name)) {
- return Optional.of(justDeleted.get(name));
-}
- return Optional.ofNullable(get(DELETED + name))
+      return Optional.of(justDeleted.get(name));
+    }
+    return Optional.ofNullable(get(DELETED + name))
         .map(row -> new RuleSet.Deleted((int) Rows.number(row, 2), Rows.number(row, 1)));
   }
 

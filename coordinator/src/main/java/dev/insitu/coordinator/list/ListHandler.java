@@ -221,7 +221,8 @@ public final class ListHandler implements StateHandler {
     ListRows rows = rows(head.getName());
     ListVersion floor = head.getUploadFloor();
     next.setBase(commit.getBase().toBuilder().setFloor(floor))
-        .setSize(commit.getBase().getChanges()).setLacksReasons(commit.getLacksReasons())
+        .setSize(commit.getBase().getChanges())
+        .setLacksReasons(commit.getLacksReasons())
         .clearDifference();
     if (commit.hasDifference()) {
       next.setDifference(commit.getDifference().toBuilder().setDifference(true).setFloor(floor));

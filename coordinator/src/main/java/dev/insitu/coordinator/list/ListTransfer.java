@@ -1,12 +1,11 @@
 package dev.insitu.coordinator.list;
 
-import java.util.List;
-import dev.insitu.protocol.proto.ListEntry;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHolding;
 import dev.insitu.protocol.proto.ListPiece;
@@ -14,6 +13,7 @@ import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -202,7 +202,8 @@ final class ListTransfer {
       // Only the edits of a run have expiries, and the site has got those at this level.
       edits.setAllExpiries(
           (run.getId() != 0 && head.getBaseVersion().getNumber() >= head.getExpiriesSentFrom())
-              || (held().getNumber() < head.getExpiriesSentFrom() && addEarlierExpiries(rows, head, edits)));
+              || (held().getNumber() < head.getExpiriesSentFrom()
+                  && addEarlierExpiries(rows, head, edits)));
     }
     sentRun = 0;
     // An upload that was committed during the scan has taken rows away.
@@ -211,10 +212,13 @@ final class ListTransfer {
         : null;
   }
 
-  /** Sites were sent no expiry before level 12. Returns false if those are too many for one update. */
+  /**
+   * Sites were sent no expiry before level 12. Returns false if those are too many for one update.
+   */
   private static boolean addEarlierExpiries(ListRows rows, ListHead head, ListEdits.Builder edits) {
     List<ListEntry> expiring = rows.expiring(MOST_EARLIER_EXPIRY_BYTES / EXPIRY_BYTES);
-    if (expiring.stream().mapToInt(it -> it.getTextBytes().size() + EXPIRY_BYTES).sum() >= MOST_EARLIER_EXPIRY_BYTES) {
+    if (expiring.stream().mapToInt(it -> it.getTextBytes().size() + EXPIRY_BYTES).sum()
+        >= MOST_EARLIER_EXPIRY_BYTES) {
       return false;
     }
     expiring.stream()

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.list;
 
-import dev.insitu.protocol.proto.ListPage;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -8,12 +7,12 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.protocol.proto.ListPage;
 import dev.insitu.protocol.proto.ListVersion;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A version of a list that the log has lost, and may take back from the sites. It returns as an
@@ -72,14 +71,16 @@ public record LostList(
       }
       edit.setReason(own.getReason());
       boolean sitesWereTold =
-          page.getAllExpiries() || (head.getExpiriesSentFrom() > 0 && editedIn >= head.getExpiriesSentFrom());
+          page.getAllExpiries()
+              || (head.getExpiriesSentFrom() > 0 && editedIn >= head.getExpiriesSentFrom());
       if (!sitesWereTold && (own.hasExpiresMs() || own.getExpiryOf() > 0)) {
         // Only the log knows of this expiry, and may have carried it out already.
         edit.setExpiresMs(
             own.hasExpiresMs() ? own.getExpiresMs() : own.getVersion().getChangedMs());
       }
     }
-    if (page.containsExpiries(entry.text())) { edit.setExpiresMs(page.getExpiriesOrThrow(entry.text()));
+    if (page.containsExpiries(entry.text())) {
+      edit.setExpiresMs(page.getExpiriesOrThrow(entry.text()));
     }
     return Optional.of(edit.build()).filter(ListRows::isAnnotated);
   }

@@ -1,9 +1,5 @@
 package dev.insitu.coordinator.log;
 
-import dev.insitu.coordinator.catalog.RuleHistory;
-import dev.insitu.rules.Severity;
-import dev.insitu.protocol.proto.RestoreTurn;
-import dev.insitu.protocol.proto.Namesake;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 
 import dev.insitu.coordinator.alerts.AlertHandler;
@@ -16,6 +12,7 @@ import dev.insitu.coordinator.backup.RestoreHandler;
 import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.change.ChangeHandler;
@@ -39,7 +36,10 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.Namesake;
+import dev.insitu.protocol.proto.RestoreTurn;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -84,7 +84,7 @@ public final class AlertLogStateMachine {
   private final AuditTrail audit;
   private final TokenFacts tokens;
   private final ChangeHandler changes;
- private final RestoreHandler restores;
+  private final RestoreHandler restores;
 
   private volatile long appliedIndex;
 
@@ -206,7 +206,9 @@ public final class AlertLogStateMachine {
 
   /** The same for a record, which may have come from another cluster's backup. */
   public Optional<Rule> ruleOf(long offset, Command.Alert alert) {
-    return namesakeOf(offset, alert).map(it -> RuleHistory.parse(it.getRule())).or(() -> ruleOf(alert));
+    return namesakeOf(offset, alert)
+        .map(it -> RuleHistory.parse(it.getRule()))
+        .or(() -> ruleOf(alert));
   }
 
   /** That of the same version. */

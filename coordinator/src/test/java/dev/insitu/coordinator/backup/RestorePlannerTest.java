@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.backup;
 
-import dev.insitu.rules.Rule;
 import static dev.insitu.coordinator.log.TestLog.DAY_MS;
 import static dev.insitu.coordinator.log.TestLog.alert;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -22,6 +21,7 @@ import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditCase;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Value;
@@ -197,7 +197,8 @@ class RestorePlannerTest {
     }
     assertThat(other.state.alertedEnds("each", "+1").isEmpty()).isTrue();
 
-    assertThat(TestBackups.restore(other, backup, laterMs)).containsOnlyKeys(RestorePlanner.Outcome.PRESENT);
+    assertThat(TestBackups.restore(other, backup, laterMs))
+        .containsOnlyKeys(RestorePlanner.Outcome.PRESENT);
   }
 
   @Test

@@ -1,15 +1,5 @@
 package dev.insitu.coordinator.backup;
 
-import java.util.stream.Collectors;
-import java.util.Objects;
-import java.util.Optional;
-import dev.insitu.coordinator.catalog.RuleVersion;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Script;
-import dev.insitu.rules.SchemaEvolution;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.Severity;
-import dev.insitu.rules.Value;
 import static dev.insitu.protocol.proto.CaseStatus.CASE_OPEN;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +7,7 @@ import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.backup.RestorePlanner.Outcome;
 import dev.insitu.coordinator.cases.CaseRows;
+import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.TestLog;
 import dev.insitu.protocol.message.Command;
@@ -29,37 +20,52 @@ import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.CaseTally;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditCase;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Severity;
+import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
 
-/** Draws histories of alerts, revisions, edits of cases, changes of rules, new columns, backups, losses and restores. {@link RestoredListsTest} has those of lists. */
+/**
+ * Draws histories of alerts, revisions, edits of cases, changes of rules, new columns, backups,
+ * losses and restores. {@link RestoredListsTest} has those of lists.
+ */
 class RestoredHistoriesTest {
   @Property(tries = 600, shrinking = ShrinkingMode.OFF)
   void aRestoreAddsAllThatItsBackupHeldAndLosesNothing(@ForAll long seed) {
     new History(new SplittableRandom(seed)).play();
   }
 
-  private record Backup(
-      List<BackupPiece> pieces, List<Shown> records, List<Long> calls) {}
+  private record Backup(List<BackupPiece> pieces, List<Shown> records, List<Long> calls) {}
 
   /** A record as its readers see it, whatever places its columns have. */
-  private record Shown(Command.Published record, Map<String, Value> evidence, String rule, Optional<Severity> severity) {}
+  private record Shown(
+      Command.Published record,
+      Map<String, Value> evidence,
+      String rule,
+      Optional<Severity> severity) {}
 
   private static final class History {
     private final SplittableRandom random;
     private final List<Command.Alert> raised = new ArrayList<>();
     private final Map<Long, Shown> asRaised = new HashMap<>();
- private final Set<Long> revised = new HashSet<>();
- private final List<Backup> backups = new ArrayList<>();
+    private final Set<Long> revised = new HashSet<>();
+    private final List<Backup> backups = new ArrayList<>();
 
     /** The ends of the alerts that were in a case when somebody closed it. */
     private final Set<Long> judged = new HashSet<>();
@@ -70,7 +76,7 @@ class RestoredHistoriesTest {
     private final List<Integer> lengths = new ArrayList<>();
 
     private final Map<Long, String> keysOfCases = new HashMap<>();
- private InMemoryStore store = new InMemoryStore();
+    private InMemoryStore store = new InMemoryStore();
     private TestLog log = new TestLog(store);
     private long nowMs = 1_000_000;
 
@@ -90,11 +96,16 @@ class RestoredHistoriesTest {
           case 9 -> lose();
           case 10 -> revise();
           case 11 -> changeRule();
-          case 12 -> addColumns(Script.parseStream("CREATE STREAM calls (caller TEXT, c" + random.nextInt(3) + " TEXT NULL)"));
+          case 12 ->
+              addColumns(
+                  Script.parseStream(
+                      "CREATE STREAM calls (caller TEXT, c" + random.nextInt(3) + " TEXT NULL)"));
           default -> restore();
         }
         for (Case one : cases()) {
-          assertThat(keysOfCases.computeIfAbsent(one.getId(), id -> one.getKey())).as("an id's key").isEqualTo(one.getKey());
+          assertThat(keysOfCases.computeIfAbsent(one.getId(), id -> one.getKey()))
+              .as("an id's key")
+              .isEqualTo(one.getKey());
         }
       }
     }
@@ -102,9 +113,20 @@ class RestoredHistoriesTest {
     private void raise() {
       String rule = random.nextInt(4) == 0 ? "monthly" : "each";
       List<Value> values =
-          stream().columns().stream().<Value>map(column -> new Value.Text(column.name() + nowMs)).toList();
+          stream().columns().stream()
+              .<Value>map(column -> new Value.Text(column.name() + nowMs))
+              .toList();
       raised.add(
-          new Command.Alert(false, rule, current(rule).version(), "calls", "k" + random.nextInt(2), nowMs, 0.9, nowMs, nowMs,
+          new Command.Alert(
+              false,
+              rule,
+              current(rule).version(),
+              "calls",
+              "k" + random.nextInt(2),
+              nowMs,
+              0.9,
+              nowMs,
+              nowMs,
               random.nextBoolean() ? List.of("s1") : List.of(),
               List.of(new Command.Exhibit(0, new Event(nowMs, "s0", values)))));
       log.apply(raised.get(raised.size() - 1));
@@ -121,13 +143,31 @@ class RestoredHistoriesTest {
     private void revise() {
       for (Command.Alert alert : raised) {
         if (canRaise(alert) && random.nextBoolean() && revised.add(alert.endMs())) {
-          log.apply(new Command.Alert(true, alert.rule(), alert.version(), "calls", alert.key(), alert.endMs(), 1, nowMs, nowMs, List.of(), alert.evidence()));
+          log.apply(
+              new Command.Alert(
+                  true,
+                  alert.rule(),
+                  alert.version(),
+                  "calls",
+                  alert.key(),
+                  alert.endMs(),
+                  1,
+                  nowMs,
+                  nowMs,
+                  List.of(),
+                  alert.evidence()));
         }
       }
     }
 
     private void changeRule() {
-      String text = TestLog.SCRIPT.rules().get(0).text().replace(">= 2", ">= " + random.nextInt(3, 60)).replace(";", "");
+      String text =
+          TestLog.SCRIPT
+              .rules()
+              .get(0)
+              .text()
+              .replace(">= 2", ">= " + random.nextInt(3, 60))
+              .replace(";", "");
       log.apply(new Command.PutRule(text + " SEVERITY " + any(List.of(Severity.values())), nowMs));
       log.apply(TestLog.activation(log.state, "each", nowMs));
     }
@@ -178,8 +218,8 @@ class RestoredHistoriesTest {
     /** Begins a new cluster, or goes back to an older copy and raises some alerts again. */
     private void lose() {
       keysOfCases.clear();
- store = new InMemoryStore();
- if (random.nextInt(3) == 0) {
+      store = new InMemoryStore();
+      if (random.nextInt(3) == 0) {
         log = new TestLog(store);
         lengths.clear();
         return;
@@ -189,21 +229,26 @@ class RestoredHistoriesTest {
       log = log.copyOfFirst(kept, store);
       log.apply(new Command.Restored(nowMs, nowMs));
       // One that is raised again after its revision has a later date, and needs no revision.
-raised.stream().filter(alert -> !revised.contains(alert.endMs())).filter(alert -> canRaise(alert) && random.nextBoolean()).forEach(log::apply);
+      raised.stream()
+          .filter(alert -> !revised.contains(alert.endMs()))
+          .filter(alert -> canRaise(alert) && random.nextBoolean())
+          .forEach(log::apply);
     }
 
     private void restore() {
       if (backups.isEmpty()) {
         return;
       }
-      List<Backup> chosen = Stream.generate(() -> any(backups)).limit(random.nextInt(1, 3)).toList();
+      List<Backup> chosen =
+          Stream.generate(() -> any(backups)).limit(random.nextInt(1, 3)).toList();
       List<AlertPage.Item> items = log.readAll(AlertFilter.ALL, 0, 500);
       Set<Long> calls = new HashSet<>(calls());
       chosen.forEach(backup -> calls.addAll(backup.calls()));
 
       Map<Long, Long> decidedMs = decidedMs();
 
-      chosen.forEach(it -> EventLayouts.streamsOf(it.pieces().get(0).getHead()).forEach(this::addColumns));
+      chosen.forEach(
+          it -> EventLayouts.streamsOf(it.pieces().get(0).getHead()).forEach(this::addColumns));
       if (chosen.size() == 1) {
         TestBackups.restore(log, chosen.get(0).pieces(), nowMs);
       } else {
@@ -219,13 +264,14 @@ raised.stream().filter(alert -> !revised.contains(alert.endMs())).filter(alert -
       assertThat(log.readAll(AlertFilter.ALL, 0, 500).containsAll(items)).isTrue();
       assertThat(records()).doesNotHaveDuplicates();
       chosen.forEach(backup -> assertThat(backup.records()).isSubsetOf(records()));
- assertRevisionsFollowTheirAlerts();
+      assertRevisionsFollowTheirAlerts();
       assertThat(calls()).containsExactlyInAnyOrderElementsOf(calls);
       assertCasesAreSound();
 
       List<BackupPiece> once = TestBackups.backUp(store, nowMs);
       for (Backup backup : chosen) {
-      assertThat(TestBackups.restore(log, backup.pieces(), nowMs).keySet()).isSubsetOf(Outcome.PRESENT, Outcome.CLASHING);
+        assertThat(TestBackups.restore(log, backup.pieces(), nowMs).keySet())
+            .isSubsetOf(Outcome.PRESENT, Outcome.CLASHING);
       }
       assertThat(TestBackups.backUp(store, nowMs)).isEqualTo(once);
     }
@@ -248,7 +294,12 @@ raised.stream().filter(alert -> !revised.contains(alert.endMs())).filter(alert -
                   .map(CaseAlert::getOffset))
           .containsExactlyInAnyOrderElementsOf(
               log.readAll(new AlertFilter(null, null, 0, nowMs), 0, 500).stream()
-                  .collect(Collectors.toMap(item -> ((Command.Alert) item.record()).id(), AlertPage.Item::offset, Math::max)).values());
+                  .collect(
+                      Collectors.toMap(
+                          item -> ((Command.Alert) item.record()).id(),
+                          AlertPage.Item::offset,
+                          Math::max))
+                  .values());
       for (Case one : cases()) {
         List<CaseAlert> alerts = alertsOf(one.getId());
         assertThat(CaseRows.alertCount(one)).isEqualTo(alerts.size());
@@ -306,7 +357,11 @@ raised.stream().filter(alert -> !revised.contains(alert.endMs())).filter(alert -
         evidence.put(stream().columns().get(i).name(), values.get(i));
       }
       evidence.values().removeIf(Value.ABSENT::equals);
-      return new Shown(alert.withoutEvidence(), evidence, log.state.ruleOf(item.offset(), alert).orElseThrow().text(), log.state.severityOf(item.offset(), alert));
+      return new Shown(
+          alert.withoutEvidence(),
+          evidence,
+          log.state.ruleOf(item.offset(), alert).orElseThrow().text(),
+          log.state.severityOf(item.offset(), alert));
     }
 
     private List<Long> calls() {

@@ -1,28 +1,29 @@
 package dev.insitu.coordinator.backup;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.coordinator.backup.RestorePlanner.ListStanding;
 import dev.insitu.coordinator.list.ListRows;
-import dev.insitu.protocol.proto.ListRun;
-import dev.insitu.protocol.proto.CommitListUpload;
-import dev.insitu.rules.KeyedHash;
-import dev.insitu.protocol.proto.ListComparison;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.proto.EditList;
-import dev.insitu.protocol.list.ListCommands;
-import dev.insitu.coordinator.log.TestLog;
 import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.protocol.proto.ListEntry;
-import dev.insitu.protocol.proto.SavedList;
+import dev.insitu.coordinator.log.TestLog;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BackupPiece;
-import java.util.SplittableRandom;
-import java.util.TreeMap;
-import java.util.Map;
+import dev.insitu.protocol.proto.CommitListUpload;
+import dev.insitu.protocol.proto.EditList;
+import dev.insitu.protocol.proto.ListComparison;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.SavedList;
+import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
 import java.util.List;
-import net.jqwik.api.ShrinkingMode;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
-import static org.assertj.core.api.Assertions.assertThat;
+import net.jqwik.api.ShrinkingMode;
 
 /**
  * Draws histories of a list's edits, backups, losses and restores. Users go on editing between any
@@ -36,7 +37,8 @@ class RestoredListsTest {
     new History(new SplittableRandom(seed)).play();
   }
 
-  private record Backup(List<BackupPiece> pieces, SavedList list, Map<String, ListEntry> entries, long editedMs) {}
+  private record Backup(
+      List<BackupPiece> pieces, SavedList list, Map<String, ListEntry> entries, long editedMs) {}
 
   private static final class History {
     private final SplittableRandom random;
@@ -81,7 +83,13 @@ class RestoredListsTest {
         }
         model.put(text, entry.build());
       }
-      log.apply(ListCommands.edit(EditList.newBuilder().setList(LIST).setEntry(entry).setAtMs(nowMs).setRenews(entry.getPresent())));
+      log.apply(
+          ListCommands.edit(
+              EditList.newBuilder()
+                  .setList(LIST)
+                  .setEntry(entry)
+                  .setAtMs(nowMs)
+                  .setRenews(entry.getPresent())));
     }
 
     private void perhapsEdit() {
@@ -94,7 +102,8 @@ class RestoredListsTest {
       List<BackupPiece> pieces = TestBackups.backUp(store, nowMs);
       pieces.stream()
           .filter(BackupPiece::hasList)
-          .forEach(it -> backups.add(new Backup(pieces, it.getList(), Map.copyOf(model), editedMs)));
+          .forEach(
+              it -> backups.add(new Backup(pieces, it.getList(), Map.copyOf(model), editedMs)));
     }
 
     private void lose() {
@@ -140,7 +149,8 @@ class RestoredListsTest {
                   .setVersion(backup.list().getVersion())
                   .setSize(backup.entries().size())
                   .setDigest(backup.entries().keySet().stream().mapToLong(KeyedHash::shared).sum())
-                  .setNotesDigest(backup.list().getAnnotatedList().stream().mapToLong(ListDigest::ofNote).sum())
+                  .setNotesDigest(
+                      backup.list().getAnnotatedList().stream().mapToLong(ListDigest::ofNote).sum())
                   .build());
     }
 

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.backup;
 
-import java.util.random.RandomGenerator;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.TestLog;
 import dev.insitu.protocol.message.Command;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 
 /** Takes backups of a store, and restores them into a log. */
@@ -38,18 +38,24 @@ final class TestBackups {
   }
 
   private static List<BackupPiece> inPasses(List<BackupPiece> backup) {
-    return Stream.of(RestorePass.values()).flatMap(pass -> backup.stream().flatMap(piece -> pass.partOf(piece).stream())).toList();
+    return Stream.of(RestorePass.values())
+        .flatMap(pass -> backup.stream().flatMap(piece -> pass.partOf(piece).stream()))
+        .toList();
   }
 
-  static RestorePlanner plan(TestLog into, List<BackupPiece> backup, BackupPiece piece, long nowMs) {
+  static RestorePlanner plan(
+      TestLog into, List<BackupPiece> backup, BackupPiece piece, long nowMs) {
     RestorePlanner planner = new RestorePlanner(into.state, backup.get(0).getHead());
     planner.plan(piece, nowMs);
     return planner;
   }
 
   /** The restores take turns by chance, after each plan and each command. */
-  static void restoreAtOnce(TestLog into, List<List<BackupPiece>> backups, long nowMs, RandomGenerator random) {
-    List<Restore> running = new ArrayList<>(backups.stream().map(it -> new Restore(into, inPasses(it), nowMs)).toList());
+  static void restoreAtOnce(
+      TestLog into, List<List<BackupPiece>> backups, long nowMs, RandomGenerator random) {
+    List<Restore> running =
+        new ArrayList<>(
+            backups.stream().map(it -> new Restore(into, inPasses(it), nowMs)).toList());
     while (!running.isEmpty()) {
       Restore chosen = running.get(random.nextInt(running.size()));
       if (!chosen.step()) {

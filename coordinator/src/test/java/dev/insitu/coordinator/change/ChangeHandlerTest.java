@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.change;
 
-import dev.insitu.protocol.proto.ChangeReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -20,6 +19,7 @@ import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.ChangeReceipt;
 import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.ChangeTokens;
 import dev.insitu.protocol.proto.ClientChange;
@@ -277,7 +277,11 @@ class ChangeHandlerTest {
       String text = "CREATE RULE r ON calls PARTITION BY caller WITHIN 1 HOUR HAVING COUNT(*) > 1;";
       apply(new Command.PutRule(text, nowMs));
       RequestStamp request = newRequest();
-      send(request, envelope(CommandBody.newBuilder().setChangeRule(ChangeRule.newBuilder().setName("r").setAtMs(nowMs))));
+      send(
+          request,
+          envelope(
+              CommandBody.newBuilder()
+                  .setChangeRule(ChangeRule.newBuilder().setName("r").setAtMs(nowMs))));
 
       ChangeReceipt receipt = log.changes().receiptOf(request).orElseThrow();
       assertThat(receipt.getRuleVersion()).isEqualTo(version);

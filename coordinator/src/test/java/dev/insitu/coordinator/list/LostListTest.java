@@ -1,14 +1,5 @@
 package dev.insitu.coordinator.list;
 
-import java.util.Objects;
-import java.util.Map;
-import dev.insitu.protocol.proto.ListRun;
-import dev.insitu.protocol.proto.CommitListUpload;
-import dev.insitu.protocol.list.ChangeWriter;
-import dev.insitu.protocol.proto.ChangeOutcome;
-import dev.insitu.protocol.proto.ListUpdate;
-import dev.insitu.protocol.proto.ListHolding;
-import dev.insitu.protocol.proto.ListPage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.backup.RestorePlanner;
@@ -20,24 +11,35 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BeginListUpload;
+import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.ListComparison;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHeld;
+import dev.insitu.protocol.proto.ListHolding;
+import dev.insitu.protocol.proto.ListPage;
+import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.NoteListsHeld;
 import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Script;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A log that has lost changes of a list, which its sites still hold. */
 class LostListTest {
@@ -93,8 +95,9 @@ class LostListTest {
     hold("s0", LOST);
     hold("s1", LOST);
 
-    ListPage page = ListPage.newBuilder().putExpiries("new", 8_000).putExpiries("late", 8_000).build();
- ListRows rows = log.lists().rows("hot");
+    ListPage page =
+        ListPage.newBuilder().putExpiries("new", 8_000).putExpiries("late", 8_000).build();
+    ListRows rows = log.lists().rows("hot");
     assertThat(lost().floor()).isEqualTo(beforeTheLoss);
     assertThat(lost().annotated(rows, Change.of("early", true), ListPage.getDefaultInstance()))
         .contains(entry("early").setReason("ours").build());
@@ -120,7 +123,10 @@ class LostListTest {
                 .flatMap(
                     text ->
                         lost()
-                            .annotated(log.lists().rows("hot"), Change.of(text, true), ListPage.getDefaultInstance())
+                            .annotated(
+                                log.lists().rows("hot"),
+                                Change.of(text, true),
+                                ListPage.getDefaultInstance())
                             .stream()))
         .extracting(ListEntry::getExpiresMs)
         .containsExactly(6_000L, 9_000L);
@@ -130,18 +136,25 @@ class LostListTest {
   void butNotOnceTheSitesHaveBeenSentThemAll() {
     log = foundedAt(1_000, FeatureLevel.V11);
     edit(entry("guest").setExpiresMs(9_000), 2_000);
-    ListHolding holding = ListHolding.newBuilder().setList("hot").setHeld(log.lists().head("hot").getVersion()).build();
+    ListHolding holding =
+        ListHolding.newBuilder()
+            .setList("hot")
+            .setHeld(log.lists().head("hot").getVersion())
+            .build();
     apply(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(12)));
     edit(entry("other"), 3_000);
 
-    ListUpdate update = Objects.requireNonNull(new ListTransfer(log.lists(), holding, new SiteWindow()).next(true, 3_000));
+    ListUpdate update =
+        Objects.requireNonNull(
+            new ListTransfer(log.lists(), holding, new SiteWindow()).next(true, 3_000));
     assertThat(update.getEdits().getExpiriesMap()).isEqualTo(Map.of("guest", 9_000L));
     assertThat(update.getEdits().getAllExpiries()).isTrue();
 
     hold("s0", LOST);
     hold("s1", LOST);
     ListPage madeLasting = ListPage.newBuilder().setAllExpiries(true).build();
-    assertThat(lost().annotated(log.lists().rows("hot"), Change.of("guest", true), madeLasting)).isEmpty();
+    assertThat(lost().annotated(log.lists().rows("hot"), Change.of("guest", true), madeLasting))
+        .isEmpty();
   }
 
   @Test
@@ -158,10 +171,33 @@ class LostListTest {
 
     assertThat(log.changes().obstacleTo(List.of(ListCommands.begin("hot", 2)))).isEmpty();
     apply(ListCommands.begin("hot", 2));
-    apply(ListCommands.stage("hot", 2, 0, ChangeWriter.piece(List.of(Change.of("c", true)).iterator(), ChangeWriter.PIECE_BYTES)));
-    apply(ListCommands.commit(CommitListUpload.newBuilder().setList("hot").setBase(ListRun.newBuilder().setId(2).setPieces(1).setChanges(1)).setAtMs(6_500)));
+    apply(
+        ListCommands.stage(
+            "hot",
+            2,
+            0,
+            ChangeWriter.piece(
+                List.of(Change.of("c", true)).iterator(), ChangeWriter.PIECE_BYTES)));
+    apply(
+        ListCommands.commit(
+            CommitListUpload.newBuilder()
+                .setList("hot")
+                .setBase(ListRun.newBuilder().setId(2).setPieces(1).setChanges(1))
+                .setAtMs(6_500)));
     assertThat(log.lists().holdersOfLostChanges(log.lists().head("hot"))).isEmpty();
     assertThat(log.changes().obstacleTo(edit)).isEmpty();
+  }
+
+  /** A known issue: see journal/losses-that-look-like-restarts.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void suchAChangeComesBackWithoutACommand() {
+    edit(entry("a"), 2_000);
+    apply(new Command.Restored(log.appliedIndex(), 6_000));
+    hold("s0", LOST);
+    hold("s1", log.lists().head("hot").getVersion());
+
+    KnownBug.breaks(() -> assertThat(LostList.find(log, "hot")).isPresent());
   }
 
   @Test

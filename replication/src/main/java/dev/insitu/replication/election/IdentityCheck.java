@@ -67,7 +67,8 @@ public final class IdentityCheck {
     boolean heardEnough =
         others.size() >= (overridden ? settings.majority() - 1 : settings.others().size());
     boolean founds =
-        heardEnough && others.keySet().stream().allMatch(name -> settings.self().compareTo(name) < 0);
+        heardEnough
+            && others.keySet().stream().allMatch(name -> settings.self().compareTo(name) < 0);
     return known.id() == 0 && founds ? LogIdentity.of(new SecureRandom().nextLong() | 1) : known;
   }
 

@@ -26,7 +26,14 @@ class IdentityCheckTest {
 
   private IdentityCheck checkOf(String member, LogStore store) {
     Supplier<Address> address = () -> Address.loopback(1);
-    LogSettings settings = new LogSettings(member, root, null, Map.of("m0", address, "m1", address, "m2", address), null, LogSettings.Profile.WIDE);
+    LogSettings settings =
+        new LogSettings(
+            member,
+            root,
+            null,
+            Map.of("m0", address, "m1", address, "m2", address),
+            null,
+            LogSettings.Profile.WIDE);
     return new IdentityCheck(settings, store, () -> LEADING, () -> nowMs);
   }
 

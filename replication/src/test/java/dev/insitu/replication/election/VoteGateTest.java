@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.replication.disk.LogIdentity;
 import dev.insitu.replication.disk.LogPosition;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class VoteGateTest {
   private static final long LONG_AFTER_START_MS = 60_000;
@@ -31,6 +33,15 @@ class VoteGateTest {
     gate.learn(EMPTY, List.of(member(3, BEST, true)), LONG_AFTER_START_MS);
     assertThat(gate.termFloor()).isEmpty();
     assertThat(gate.admitsCandidate(BEST)).isFalse();
+  }
+
+  /** A known issue: see journal/losses-that-look-like-restarts.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRebootedMemberGoesOnWithOnePeer() {
+    VoteGate gate = new VoteGate(3);
+    gate.learn(member(3, BEST, false), List.of(member(3, BEST, true)), LONG_AFTER_START_MS);
+    KnownBug.breaks(() -> assertThat(gate.admitsCandidate(BEST)).isTrue());
   }
 
   @Test

@@ -86,7 +86,8 @@ public final class BackupService implements BackupsApi {
                       "restore",
                       "the backup of " + Instant.ofEpochMilli(head.getTakenMs()));
               try {
- appender.addAll(piece.hasHead() ? audit.recorded(planner.commands(), act) : planner.commands());
+                appender.addAll(
+                    piece.hasHead() ? audit.recorded(planner.commands(), act) : planner.commands());
                 for (RestorePlanner last = planner; appender.askAfterwards(last::wasOvertaken); ) {
                   last = plan(head, piece, nowMs);
                   appender.addAll(last.commands());

@@ -305,7 +305,7 @@ final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public Optional<Severity> severityOf(long offset, Command.Alert alert) {
- return logService.state().severityOf(offset, alert);
+    return logService.state().severityOf(offset, alert);
   }
 
   @Override

@@ -156,7 +156,8 @@ public final class ListRecovery implements AutoCloseable {
             ListCommands.commit(
                 CommitListUpload.newBuilder()
                     .setList(list)
-                    .setBase(run).setLacksReasons(true)
+                    .setBase(run)
+                    .setLacksReasons(true)
                     .setAtMs(Math.max(runtime.nowMs(), lost.version().getChangedMs() + 1))
                     .setEditedMs(editedMs(lost.version())))));
     appender.askAfterwards(() -> true);

@@ -1,6 +1,5 @@
 package dev.insitu.server.alertlog;
 
-import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -15,6 +14,7 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
+import dev.insitu.testing.KnownBug;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -116,10 +116,12 @@ class LogWitnessesTest {
     publish(1);
     cutOff.clear();
     restartWith(copy);
-    pass(); KnownBug.breaks(() -> assertThat(lossesFrom(3)).isOne()); } 
+    pass();
+    KnownBug.breaks(() -> assertThat(lossesFrom(3)).isOne());
+  }
 
-@Test
- void aReaderCanNotMakeUpALossAndIsToldOfAnotherLog() {
+  @Test
+  void aReaderCanNotMakeUpALossAndIsToldOfAnotherLog() {
     publish(3);
     Seen seen = new ReaderWitnesses(state).before(3).orElseThrow();
     Seen beyond = new Seen(9, seen.content(), seen.seal());

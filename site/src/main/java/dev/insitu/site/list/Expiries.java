@@ -55,7 +55,7 @@ final class Expiries {
 
   void clear() {
     expiresMs.clear();
- overflowed = false;
+    overflowed = false;
     editedDuringCopy = null;
   }
 
@@ -87,8 +87,8 @@ final class Expiries {
   private void put(String entry, long atMs) {
     if (expiresMs.size() < MOST_ENTRIES) {
       expiresMs.put(entry, atMs);
- } else {
- overflowed = true;
- }
+    } else {
+      overflowed = true;
+    }
   }
 }

@@ -182,7 +182,7 @@ final class HeldList {
       expiries.clear();
     }
     expiries.edit(changes, edits.getExpiriesMap());
- expiries.noteSentAll(edits.getAllExpiries());
+    expiries.noteSentAll(edits.getAllExpiries());
     Contents contents = before.contents().with(changes);
     receivedMs = place.atMs();
     transfer =
@@ -215,8 +215,8 @@ final class HeldList {
       return;
     }
     expiries.copy(piece.getExpiriesMap(), copy.run().isComplete());
- expiries.noteSentAll(piece.getAllExpiries());
- if (copy.run().isComplete()) {
+    expiries.noteSentAll(piece.getAllExpiries());
+    if (copy.run().isComplete()) {
       copy.contents().finishCopy();
       anchor = copy.anchor();
       copy = null;

@@ -197,7 +197,9 @@ public final class ListKeeper {
             .setNumber(nextPiece++)
             .setChanges(ChangeWriter.piece(copy.entries(), COPY_PIECE_BYTES))
             .setLast(!copy.entries().hasNext());
-    piece.putAllExpiries(copy.list().expiries.of(piece.getChanges())).setAllExpiries(copy.list().expiries.areAll());
+    piece
+        .putAllExpiries(copy.list().expiries.of(piece.getChanges()))
+        .setAllExpiries(copy.list().expiries.areAll());
     pieceInFlight =
         log.apply(
             ListUpdate.newBuilder()

@@ -116,7 +116,8 @@ public final class SiteLists {
         .setId(question.getId())
         .setVersion(list.latest().version())
         .setChanges(changes)
-        .putAllExpiries(list.expiries.of(changes)).setAllExpiries(list.expiries.areAll())
+        .putAllExpiries(list.expiries.of(changes))
+        .setAllExpiries(list.expiries.areAll())
         .build();
   }
 

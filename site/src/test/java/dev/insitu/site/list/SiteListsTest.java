@@ -17,6 +17,7 @@ import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -32,8 +33,10 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds a site's lists against plain sets, under updates that are repeated, late or broken off. */
 class SiteListsTest {
@@ -79,6 +82,28 @@ class SiteListsTest {
       new HashMap<>(Map.of(ListVersion.getDefaultInstance(), Set.of()));
   private SplittableRandom random;
   private long runs;
+
+  /** A known issue: see journal/losses-that-look-like-restarts.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void anEntryExpiresWithoutWordFromTheCoordinators() {
+    Member member = new Member();
+    member.lists.noteIndex(0);
+    assertThat(member.lists.beginAt(ListAnchors.getDefaultInstance(), 0, 0)).isTrue();
+    ListUpdate.Builder update = ListUpdate.newBuilder().setList(LIST);
+    update
+        .getEditsBuilder()
+        .setTo(ListVersion.newBuilder().setNumber(1))
+        .setComplete(true)
+        .setChanges(ChangeWriter.piece(List.of(Change.of("guest", true)).iterator(), 100))
+        .putExpiries("guest", 1_000);
+    member.apply(update.build());
+    ListPageQuestion all = ListPageQuestion.newBuilder().setList(LIST).build();
+    assertThat(member.lists.answer(all).getChanges()).isNotEmpty();
+    member.apply(update.setAtMs(2_000).build());
+
+    KnownBug.breaks(() -> assertThat(member.lists.answer(all).getChanges()).isEmpty());
+  }
 
   static LongStream seeds() {
     return LongStream.range(0, 70);

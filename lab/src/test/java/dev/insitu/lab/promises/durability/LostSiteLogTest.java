@@ -1,6 +1,5 @@
 package dev.insitu.lab.promises.durability;
 
-import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -212,6 +211,19 @@ class LostSiteLogTest {
     long next = save("s2", "+meanwhile", 0.9);
 
     KnownBug.breaks(() -> assertThat(next).isGreaterThan(lost));
+  }
+
+  /** A known issue: see journal/losses-that-look-like-restarts.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void theLossOfAllDisksOfASiteAndOfTheCoordinatorsIsNoticed() {
+    save("s2", "+lost", 0.9);
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    stage.restoreLog(0);
+    restart(member().log::restore, 0, 0);
+    stage.pass(10_000);
+
+    KnownBug.breaks(() -> assertThat(member().site().entryToAcceptLoss()).isPresent());
   }
 
   /** No coordinator has heard of the batch, so only its receipt can show it. */

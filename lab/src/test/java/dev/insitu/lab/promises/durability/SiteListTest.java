@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.lab.simulator.World;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
@@ -13,6 +14,9 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.site.Site;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Receipt;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -21,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The site s2 is added or removed, and only some coordinators have the new deployment file. */
 class SiteListTest {
@@ -338,6 +343,22 @@ class SiteListTest {
     stage.world.coordinators.forEach(machine -> machine.losesEntries = false);
     stage.pass(5_000);
     assertThat(site.catalog().streams()).isNotEmpty();
+  }
+
+  /** A known issue: see journal/losses-that-look-like-restarts.md. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRemovedSiteThatIsCutOffAcknowledgesNothing() {
+    Stage stage = start(Stage.RULES, WITH);
+    stage.cut("s2");
+    restart(stage, stage.active(), AFTER);
+    SiteMachine member = stage.world.sites.get("s2").get(0);
+    CompletableFuture<Receipt> receipt =
+        member.save(BatchCodec.encode(stage.batch("s2", phones(1), 1, member.nowMs())));
+    stage.pass(2_000);
+
+    assertThat(receipt).isCompleted();
+    KnownBug.breaks(() -> assertThat(receipt.join()).isNotInstanceOf(Receipt.Saved.class));
   }
 
   private static Stage start(String rules, Topology file) {
