@@ -14,19 +14,15 @@ import java.util.function.Consumer;
 
 /** The forms in which a batch of events may be sent. */
 public enum BatchFormat {
-  NDJSON("application/x-ndjson", 18),
-  CSV("text/csv", 8);
+  NDJSON("application/x-ndjson"),
+  CSV("text/csv");
 
   private static final char BYTE_ORDER_MARK = 0xfeff;
   private static final char REPLACEMENT = 0xfffd;
 
   private final String mediaType;
 
-  /** About what a value takes, to guess how many a body has. */
-  private final int valueBytes;
-
-  BatchFormat(String mediaType, int valueBytes) {
-    this.valueBytes = valueBytes;
+  BatchFormat(String mediaType) {
     this.mediaType = mediaType;
   }
 
@@ -42,7 +38,7 @@ public enum BatchFormat {
   public List<Event> decode(byte[] body, Intake intake) {
     return build(
         intake,
-        body.length / valueBytes,
+        body,
         events -> {
           switch (this) {
             case NDJSON -> new JsonDecoder(events).decodeLines(text(body));
@@ -59,12 +55,12 @@ public enum BatchFormat {
    */
   public static List<Event> decodeRecord(
       byte[] value, Intake intake, Consumer<Map<String, CharSequence>> leftOut) {
-    return build(intake, 0, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
+    return build(intake, value, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
   }
 
   private static List<Event> build(
-      Intake intake, int expectedValues, Consumer<EventBuilder> decoder) {
-    EventBuilder events = new EventBuilder(intake, expectedValues);
+      Intake intake, byte[] body, Consumer<EventBuilder> decoder) {
+    EventBuilder events = new EventBuilder(intake, body);
     try {
       decoder.accept(events);
     } catch (BadValue bad) {

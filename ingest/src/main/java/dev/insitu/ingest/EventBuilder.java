@@ -7,7 +7,10 @@ import dev.insitu.rules.Schema;
 import java.util.List;
 import java.util.stream.Collectors;
 
-/** Gathers a batch's events row by row, and checks their times and the size of the batch. */
+/**
+ * Gathers a batch's events row by row, and checks their times and the size of the batch. Its table
+ * is made once, for as many rows as the body can have, since a growing one would be held twice.
+ */
 final class EventBuilder {
   /** Stands for the event's time wherever a column's position is expected. */
   static final int TIME = -1;
@@ -19,6 +22,9 @@ final class EventBuilder {
   /** Values that a sender leaves out take no room in the body, but they do in memory. */
   private static final int MAX_FILLED_BYTES = 2 << 20;
 
+  /** No entry of a site's log holds more. */
+  private static final int MAX_ENCODED_BYTES = 4 << 20;
+
   private final Intake intake;
   private final List<Schema.Column> columns;
   private final PackedEvents events;
@@ -27,12 +33,29 @@ final class EventBuilder {
   private boolean timed;
   private long timeMs;
 
-  EventBuilder(Intake intake, int expectedValues) {
+  EventBuilder(Intake intake, byte[] body) {
     this.intake = intake;
     this.columns = intake.stream().columns();
-    int rows = Math.min(MAX_EVENTS, expectedValues / Math.max(1, columns.size()));
+    // The row that breaks a limit is filled before it is refused.
+    int rows = Math.min(lines(body), mostEvents(body.length, columns.size()) + 1);
     this.events = new PackedEvents(intake.site(), columns.size(), rows);
     this.row = new RowReader(intake.stream(), events);
+  }
+
+  /** Each value takes two bytes of the body, with what follows it, or else is filled in. */
+  private static int mostEvents(int bodyBytes, int columns) {
+    return Math.min(MAX_EVENTS, (bodyBytes / 2 + MAX_FILLED_BYTES) / Math.max(1, columns));
+  }
+
+  /** A line may end with CR, LF or both. */
+  private static int lines(byte[] body) {
+    int lines = 1;
+    for (int i = 0; i < body.length - 1; i++) {
+      if (body[i] <= '\r' && (body[i] == '\n' || (body[i] == '\r' && body[i + 1] != '\n'))) {
+        lines++;
+      }
+    }
+    return lines;
   }
 
   /** Names the line that errors are blamed on from now on. */
@@ -105,6 +128,9 @@ final class EventBuilder {
     }
     if (events.size() == MAX_EVENTS) {
       throw tooLarge("the batch is too large: send at most " + MAX_EVENTS + " events at a time");
+    }
+    if (events.otherBytes() > MAX_ENCODED_BYTES) {
+      throw BadBatch.tooLargeToSave(line, events.size() / 2);
     }
     if (!timed) {
       setTime(intake.untimedMs() - intake.shiftMs());

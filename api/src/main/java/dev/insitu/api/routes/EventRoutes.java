@@ -38,6 +38,9 @@ final class EventRoutes {
   /** A larger batch takes milliseconds to decode, for which other requests should not wait. */
   private static final int LARGE_BATCH_BYTES = 64 << 10;
 
+  /** A body may leave out nearly all values, so it counts once more for each so many columns. */
+  private static final int NARROW_COLUMNS = 16;
+
   /** Its queue is bounded by the memory that the server grants to unanswered bodies. */
   private static final Executor LARGE_BATCHES =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("batch-decoder", true));
@@ -124,7 +127,8 @@ final class EventRoutes {
     Intake intake =
         new Intake(site.site(), stream, nowMs, correction.shiftMs())
             .accepting(site.acceptedTimes(request.arrival().monotonicMs()));
-    Executor decoder = request.body().length > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
+    long weight = request.body().length * (1L + stream.columns().size() / NARROW_COLUMNS);
+    Executor decoder = weight > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
     return CompletableFuture.completedFuture(request.body())
         .thenComposeAsync(
             body -> decodeAndSave(request, format, intake, identity, correction), decoder);
@@ -163,7 +167,7 @@ final class EventRoutes {
               request.thread());
     } catch (BadBatch bad) {
       Problem problem =
-          Problem.badRequest(Objects.requireNonNull(bad.getMessage()))
+          bad.isTooLargeToSave() ? Problem.tooLarge(bad.reason()) : Problem.badRequest(Objects.requireNonNull(bad.getMessage()))
               .with("line", bad.line())
               .with("reason", bad.reason());
       if (bad.maxEvents() > 0) {

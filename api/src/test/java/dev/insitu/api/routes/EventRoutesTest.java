@@ -76,6 +76,18 @@ class EventRoutesTest {
   }
 
   @Test
+  void aBatchThatNoEntryCouldHoldIsRefusedBeforeItsEndIsRead() {
+    String row = "x".repeat(100) + ",1e-9\n";
+
+    Answer refusal = post("caller,premium\n" + row.repeat(39_000) + "never,read\n");
+
+    assertThat(refusal.status()).isEqualTo(413);
+    int part = refusal.json().path("max_events").asInt();
+    assertThat(part).isBetween(15_000, 19_500);
+    assertThat(post("caller,premium\n" + row.repeat(part)).status()).isEqualTo(200);
+  }
+
+  @Test
   void aMemberThatIsBehindItsSiteRefusesNoBatchForGood() {
     String widened = "caller,premium,cell\n+1,0.5,7";
     site.behind = true;

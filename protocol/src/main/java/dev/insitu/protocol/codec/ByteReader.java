@@ -120,6 +120,28 @@ public sealed class ByteReader permits EntryReader {
     };
   }
 
+  /** Passes over what {@link #readValue} would give. */
+  void skipValue() {
+    int tag = readByte();
+    switch (tag) {
+      case ByteWriter.ABSENT -> {}
+      case ByteWriter.CHANCE -> readDouble();
+      case ByteWriter.CHOICE -> {
+        for (int left = readCount(); left > 0; left--) {
+          skipCertain(readByte());
+          readDouble();
+        }
+      }
+      default -> skipCertain(tag);
+    }
+  }
+
+  private void skipCertain(int tag) {
+    for (int left = tag == ByteWriter.TEXT ? readCount() : 1; left > 0; left--) {
+      readVarLong();
+    }
+  }
+
   public int position() {
     return position;
   }

@@ -141,6 +141,23 @@ public sealed class ByteWriter permits EntryWriter {
     return Arrays.copyOf(bytes, size);
   }
 
+  /** Reads what has been written, without a copy. */
+  ByteReader readerAt(int offset) {
+    return new ByteReader(bytes, offset);
+  }
+
+  /** Copies the value that the source has written at this offset. */
+  void copyValue(ByteWriter source, int offset) {
+    ByteReader in = source.readerAt(offset);
+    in.skipValue();
+    writeRaw(source.bytes, offset, in.position());
+  }
+
+  /** Forgets all but so many bytes. */
+  void truncate(int keptBytes) {
+    size = keptBytes;
+  }
+
   private void writeOutcome(Value.Outcome outcome) {
     writeValue(outcome.value());
     writeDouble(outcome.probability());

@@ -8,12 +8,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Events of one stream and site, in arrays. Each value is a kind and a number, as in a {@link
- * RowLayout}, and only one that is no number is an object. So a batch can go from its text to its
- * rows, and from those to the index, without any {@link Event} being made.
+ * RowLayout}, and one that is no number is held as bytes. So a batch can go from its text to its
+ * rows, and from those to the index, without any {@link Event} being made, and a value takes nine bytes more than its encoding at most.
  *
  * <p>The setters fill the row after the last, which {@link #endRow} then adds. A value that was
  * never set is missing.
@@ -31,7 +30,9 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
   // By row, and then by column.
   byte[] kinds;
   long[] numbers;
-  private @Nullable Value[] others = {};
+
+  /** The number of a value of the kind OTHER is its offset in here. At 0 is the missing value. */
+  final ByteWriter others = new ByteWriter();
 
   private final String site;
   private int size;
@@ -42,6 +43,7 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
     this.times = new long[Math.max(1, expectedRows)];
     this.kinds = new byte[times.length * width];
     this.numbers = new long[kinds.length];
+    others.writeValue(Value.ABSENT);
   }
 
   /** The events themselves, if they are in a table already. */
@@ -108,11 +110,17 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
   @Override
   public void clear() {
     size = 0;
+    others.truncate(1);
   }
 
   @Override
   public int size() {
     return size;
+  }
+
+  /** The values that are no numbers take at least so much in a {@link RowLayout}. */
+  public int otherBytes() {
+    return others.size() - 1;
   }
 
   public int columns() {
@@ -136,8 +144,7 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
   public Value value(int row, int column) {
     int cell = row * width + column;
     return switch (kinds[cell]) {
-      case OTHER ->
-          Objects.requireNonNullElse(cell < others.length ? others[cell] : null, Value.ABSENT);
+      case OTHER -> other(cell).readValue();
       case INT -> new Value.Int(numbers[cell]);
       case CHANCE -> new Value.Chance(chance(row, column));
       default -> new Value.Text(new Numeral(kinds[cell] - NUMERAL, numbers[cell]).text());
@@ -170,15 +177,22 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
 
   /** Whether no value of the row is a choice or a long text, which cost more to test. */
   public boolean isOrdinary(int row) {
-    for (int cell = row * width; cell < Math.min(others.length, (row + 1) * width); cell++) {
-      if (kinds[cell] == OTHER
-          && (others[cell] instanceof Value.Choice
-              || (others[cell] instanceof Value.Text text
-                  && text.text().length() >= Expressions.PRICED_CHARACTERS))) {
+    for (int cell = row * width; otherBytes() > 0 && cell < (row + 1) * width; cell++) {
+      if (kinds[cell] == OTHER && isCostly(other(cell))) {
         return false;
       }
     }
     return true;
+  }
+
+  private static boolean isCostly(ByteReader value) {
+    int tag = value.readByte();
+    return tag == ByteWriter.CHOICE
+        || (tag == ByteWriter.TEXT && value.readCount() >= Expressions.PRICED_CHARACTERS);
+  }
+
+  private ByteReader other(int cell) {
+    return others.readerAt((int) numbers[cell]);
   }
 
   /** Adds rows that the caller will fill, and returns the first. */
@@ -188,10 +202,15 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
     return size - rows;
   }
 
-  void setOther(int cell, Value value) {
-    put(cell, OTHER, 0);
-    others = cell < others.length ? others : Arrays.copyOf(others, kinds.length);
-    others[cell] = value;
+  /** Takes a range of bytes that {@link ByteWriter#writeValue} wrote. */
+  void setEncoded(int cell, byte[] bytes, int from, int until) {
+    put(cell, OTHER, others.size());
+    others.writeRaw(bytes, from, until);
+  }
+
+  private void setOther(int cell, Value value) {
+    put(cell, OTHER, others.size());
+    others.writeValue(value);
   }
 
   private void put(int cell, int kind, long number) {

@@ -1,7 +1,6 @@
 package dev.insitu.protocol.codec;
 
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Value;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -38,12 +37,12 @@ public final class RowLayout {
   /** Writes a layout for these events of one stream, and then its body as counted bytes. */
   public static void write(ByteWriter out, List<Event> events) {
     PackedEvents table = PackedEvents.of(events);
-    ByteWriter rest = new ByteWriter();
+    ByteWriter rest = new ByteWriter(table.otherBytes());
     int[] restOffsets = new int[table.size() + 1];
     for (int row = 0; row < table.size(); row++) {
-      for (int column = 0; column < table.width; column++) {
-        if (table.kinds[row * table.width + column] == PackedEvents.OTHER) {
-          rest.writeValue(table.value(row, column));
+      for (int cell = row * table.width; cell < (row + 1) * table.width; cell++) {
+        if (table.kinds[cell] == PackedEvents.OTHER) {
+          rest.copyValue(table.others, (int) table.numbers[cell]);
         }
       }
       restOffsets[row + 1] = rest.size();
@@ -85,7 +84,7 @@ public final class RowLayout {
       }
     } else {
       for (int row = 0; row < numbers.length; row++, cell += table.width) {
-        numbers[row] = table.numbers[cell];
+        numbers[row] = table.kinds[cell] == PackedEvents.OTHER ? 0 : table.numbers[cell];
       }
     }
   }
@@ -132,13 +131,16 @@ public final class RowLayout {
     int last = (size - 1) * rowBytes;
     int from = (int) fields[REST_OFFSET].get(rows, 0);
     int until = (int) (fields[REST_OFFSET].get(rows, last) + fields[REST_LENGTH].get(rows, last));
-    ByteReader rest = new ByteReader(read(body, count * rowBytes + from, until - from));
+    byte[] bytes = read(body, count * rowBytes + from, until - from);
+    ByteReader rest = new ByteReader(bytes);
     for (int row = 0; row < size; row++) {
       for (int column = 0; column < columns; column++) {
         if (fields[COLUMNS + 2 * column].get(rows, row * rowBytes) == PackedEvents.OTHER) {
-          Value value = rest.readValue();
+          int start = rest.position();
+          rest.skipValue();
           if (wanted.get(column)) {
-            table.setOther((table.size() - size + row) * columns + column, value);
+            int cell = (table.size() - size + row) * columns + column;
+            table.setEncoded(cell, bytes, start, rest.position());
           }
         }
       }

@@ -1,5 +1,7 @@
 package dev.insitu.protocol.codec;
 
+import dev.insitu.rules.Expressions;
+import net.jqwik.api.Example;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.Event;
@@ -41,6 +43,33 @@ class RowLayoutTest {
     assertThat(table).containsExactlyElementsOf(events.subList(from, until));
   }
 
+  @Property(tries = 200, seed = "1")
+  void aTableKeepsNoObjectForAnyValue(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    Value value = value(random, random.nextInt(KINDS - 1));
+
+    PackedEvents table = PackedEvents.of(List.of(new Event(0, "s0", List.of(value))));
+
+    assertThat(table.value(0, 0)).isEqualTo(value).isNotSameAs(value);
+  }
+
+  @Example
+  void onlyChoicesAndLongTextsMakeARowCostly() {
+    PackedEvents table =
+        PackedEvents.of(
+            Stream.of(
+                    Value.ABSENT,
+                    new Value.Chance(1e-30),
+                    new Value.Text("é".repeat(Expressions.PRICED_CHARACTERS - 1)),
+                    new Value.Text("x".repeat(Expressions.PRICED_CHARACTERS)),
+                    new Value.Choice(List.of(new Value.Outcome(new Value.Text("a"), 1))))
+                .map(value -> new Event(0, "s0", List.of(new Value.Int(1), value)))
+                .toList());
+
+    assertThat(IntStream.range(0, table.size()).mapToObj(table::isOrdinary))
+        .containsExactly(true, true, true, false, false);
+  }
+
   /** A column whose kind is out of range mixes all kinds. */
   private static Event event(SplittableRandom random, int[] kinds) {
     return new Event(
@@ -61,7 +90,7 @@ class RowLayoutTest {
       case 5 -> new Value.Text("+385" + random.nextInt(1_000_000));
       case 6 -> new Value.Text("00" + (random.nextLong() >>> random.nextInt(1, 64)));
       case 7 -> new Value.Text("naïve".repeat(random.nextInt(3)));
-      case 8 -> new Value.Choice(List.of(new Value.Outcome(new Value.Int(random.nextInt()), 1)));
+      case 8 -> new Value.Choice(IntStream.of(0, 5, 7).mapToObj(of -> new Value.Outcome(value(random, of), random.nextBoolean() ? 1 : random.nextDouble())).toList());
       default -> Value.ABSENT;
     };
   }

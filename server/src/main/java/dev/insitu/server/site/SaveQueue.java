@@ -31,6 +31,8 @@ final class SaveQueue {
   /** Long enough for an election. After that, the client does better to try another member. */
   static final long TIMEOUT_MS = 1500;
 
+  static final String TOO_FAST = "batches arrive faster than this site can save them";
+
   static final String UNCONFIRMED =
       "two members of this site did not confirm the batch in time, so it may or may not be saved;"
           + " with an Idempotency-Key it is safe to send again";
@@ -56,7 +58,7 @@ final class SaveQueue {
   CompletableFuture<Receipt> save(byte[] batch, boolean repeatable) {
     if (heldBytes + batch.length > MAX_HELD_BYTES) {
       return CompletableFuture.failedFuture(
-          Problem.overloaded("batches arrive faster than this site can save them"));
+          Problem.overloaded(TOO_FAST));
     }
     Waiting waiting =
         new Waiting(batch, repeatable, monotonicMs.getAsLong(), new CompletableFuture<>());

@@ -65,9 +65,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   /** A message may start timers, which are attended to for so long. */
   private static final long ATTENTIVE_MS = 1_000;
 
-  /** Leaves room in an entry for its header. */
-  private static final int MAX_BATCH_BYTES = RaftLog.MAX_ENTRY_BYTES - 1024;
-
   /**
    * What the cache may take. The rest of the heap is for the log's buffers, the collector, a new
    * rule's index, and what the other members accept meanwhile.
@@ -111,6 +108,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   private final SiteStatsReporter statsReporter;
   private final Site site;
+  private final BatchHandover handover = new BatchHandover();
   private final SaveQueue saves;
   private final SenderWitnesses senders;
   private final IngestGate gate;
@@ -493,11 +491,13 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public CompletableFuture<Receipt> save(Batch batch, String source, Optional<Seen> last) {
-    byte[] encoded = BatchCodec.encode(batch);
-    if (encoded.length > MAX_BATCH_BYTES) {
-      throw Problem.tooLarge("the batch is too large to save at once: send it in parts")
-          .with("max_events", batch.events().size() / 2);
-    }
+    return runtime.forClient(
+        handover.pass(site(), batch, (compact, encoded) -> offer(compact, encoded, source, last)),
+        SaveQueue.UNCONFIRMED);
+  }
+
+  private CompletableFuture<Receipt> offer(
+      Batch batch, byte[] encoded, String source, Optional<Seen> last) {
     Supplier<CompletableFuture<Receipt>> checked =
         () ->
             last.filter(senders::lacks).isEmpty()
@@ -505,9 +505,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
                 : senders
                     .confirm(last.get())
                     .thenComposeAsync(held -> enqueue(batch, encoded, source), runtime.core());
-    CompletableFuture<Receipt> receipt =
-        runtime.core().ask(checked).thenCompose(Function.identity());
-    return runtime.forClient(receipt, SaveQueue.UNCONFIRMED);
+    return runtime.core().ask(checked).thenCompose(Function.identity());
   }
 
   private CompletableFuture<Receipt> enqueue(Batch batch, byte[] encoded, String source) {

@@ -72,4 +72,8 @@ public record Batch(
   public Batch(Schema stream, @Nullable Identity identity, long shiftMs, List<Event> events) {
     this(stream, identity, null, shiftMs, events);
   }
+
+  public Batch withEvents(List<Event> others) {
+    return new Batch(stream, identity, bookmark, shiftMs, others, sender);
+  }
 }
