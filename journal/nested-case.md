@@ -6,6 +6,8 @@
 
 **Fix.** `BoundedParser` stops when it has looked ahead, or nested `CASE`s, for longer than any valid expression is. So it refuses no rule that was valid. Counting `CASE` and `END` beforehand would have done so, as both can be columns.
 
-**What is left.** A valid rule of 58 kB, with 70 expressions that each nest 39 deep, took 6 s to parse on a busy machine.
+A valid rule of 62 kB whose expressions each nest 39 deep still took 6 s, as ANTLR tried every reading of a nest at each of its levels. `CasePredictor` now counts instead: if enough `END`s follow that can't be names, every `CASE` before them is a keyword, and likewise for `THEN` and `WHEN`. That rule takes 0.6 s of its thread's time in a new JVM.
 
-**Test.** `NestedCaseTest`.
+**What is left.** Counting does not decide a nest that reads a column named `CASE`, `WHEN`, `THEN`, `ELSE`, `BETWEEN`, `LIST` or `SEVERITY`. Such a rule can still take 6 s.
+
+**Tests.** `NestedCaseTest` and `CasePredictorTest`.

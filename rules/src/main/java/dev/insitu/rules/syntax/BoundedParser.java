@@ -11,7 +11,7 @@ import org.antlr.v4.runtime.Token;
  * The generated parser, with limits on how deep it recurses and how far it looks ahead.
  *
  * <p>It recurses at each parenthesis and at each CASE. CASE may also name a column, so the parser
- * looks ahead for its END, again at each level of nesting. No valid CASE is longer than an
+ * looks ahead for its END, again at each level of nesting that {@link CasePredictor} can't decide. No valid CASE is longer than an
  * expression may be, so neither looking ahead nor reading a CASE goes on for much longer than that.
  */
 final class BoundedParser extends RulesParser {
@@ -66,6 +66,7 @@ final class BoundedParser extends RulesParser {
 
   BoundedParser(String text) {
     super(new Tokens(text));
+    setInterpreter(new CasePredictor(this));
     removeErrorListeners();
     addErrorListener(new Mistakes());
   }

@@ -52,8 +52,9 @@ comparison : '=' | '<>' | '!=' | '<' | '<=' | '>' | '>=' ;
 sum     : product (operators+=('+' | '-') product)* ;
 product : factor (operators+=('*' | '/') factor)* ;
 factor  : minus='-'? primary ;
+// CasePredictor counts on choice being the first.
 primary
-  : '(' predicate ')' | NUMBER | STRING | TRUE | FALSE | choice
+  : choice | '(' predicate ')' | NUMBER | STRING | TRUE | FALSE
   | first=name ('.' field=name | arguments)?
   ;
 choice : CASE subject=sum? branch+ (ELSE otherwise=sum)? END ;
