@@ -373,6 +373,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A costly key's alerts were lost with the log's leader](lost-proposal-of-a-costly-key.md)
 - [An investigation invented a match](match-from-another-archive.md)
 - [A site left missing values out of its events](missing-value-was-left-out.md)
+- [One batch of short texts killed a site](batch-of-short-texts.md)
 - [Nested CASE hung the parser](nested-case.md)
 - [A member trimmed a new log where it had trimmed the old one](new-log-trimmed-at-an-old-index.md)
 - [A token with a null claim got no answer, or was accepted](null-claims.md)

@@ -2,7 +2,8 @@ package dev.insitu.ingest;
 
 /** Why a batch can't be saved, and on which line of its body, counted from 1. */
 public final class BadBatch extends RuntimeException {
-  public static final String TOO_LARGE_TO_SAVE = "the batch is too large to save at once: send it in parts";
+  public static final String TOO_LARGE_TO_SAVE =
+      "the batch is too large to save at once: send it in parts";
 
   private final long line;
   private final String reason;

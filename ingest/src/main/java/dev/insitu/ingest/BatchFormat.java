@@ -55,11 +55,11 @@ public enum BatchFormat {
    */
   public static List<Event> decodeRecord(
       byte[] value, Intake intake, Consumer<Map<String, CharSequence>> leftOut) {
-    return build(intake, value, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
+    return build(
+        intake, value, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
   }
 
-  private static List<Event> build(
-      Intake intake, byte[] body, Consumer<EventBuilder> decoder) {
+  private static List<Event> build(Intake intake, byte[] body, Consumer<EventBuilder> decoder) {
     EventBuilder events = new EventBuilder(intake, body);
     try {
       decoder.accept(events);

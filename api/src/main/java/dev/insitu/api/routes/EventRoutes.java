@@ -167,9 +167,11 @@ final class EventRoutes {
               request.thread());
     } catch (BadBatch bad) {
       Problem problem =
-          bad.isTooLargeToSave() ? Problem.tooLarge(bad.reason()) : Problem.badRequest(Objects.requireNonNull(bad.getMessage()))
-              .with("line", bad.line())
-              .with("reason", bad.reason());
+          bad.isTooLargeToSave()
+              ? Problem.tooLarge(bad.reason())
+              : Problem.badRequest(Objects.requireNonNull(bad.getMessage()))
+                  .with("line", bad.line())
+                  .with("reason", bad.reason());
       if (bad.maxEvents() > 0) {
         problem.with("max_events", bad.maxEvents());
       }

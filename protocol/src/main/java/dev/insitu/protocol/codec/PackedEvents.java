@@ -12,7 +12,8 @@ import java.util.RandomAccess;
 /**
  * Events of one stream and site, in arrays. Each value is a kind and a number, as in a {@link
  * RowLayout}, and one that is no number is held as bytes. So a batch can go from its text to its
- * rows, and from those to the index, without any {@link Event} being made, and a value takes nine bytes more than its encoding at most.
+ * rows, and from those to the index, without any {@link Event} being made, and a value takes nine
+ * bytes more than its encoding at most.
  *
  * <p>The setters fill the row after the last, which {@link #endRow} then adds. A value that was
  * never set is missing.

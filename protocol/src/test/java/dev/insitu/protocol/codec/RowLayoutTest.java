@@ -1,16 +1,16 @@
 package dev.insitu.protocol.codec;
 
-import dev.insitu.rules.Expressions;
-import net.jqwik.api.Example;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Value;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
@@ -90,7 +90,14 @@ class RowLayoutTest {
       case 5 -> new Value.Text("+385" + random.nextInt(1_000_000));
       case 6 -> new Value.Text("00" + (random.nextLong() >>> random.nextInt(1, 64)));
       case 7 -> new Value.Text("naïve".repeat(random.nextInt(3)));
-      case 8 -> new Value.Choice(IntStream.of(0, 5, 7).mapToObj(of -> new Value.Outcome(value(random, of), random.nextBoolean() ? 1 : random.nextDouble())).toList());
+      case 8 ->
+          new Value.Choice(
+              IntStream.of(0, 5, 7)
+                  .mapToObj(
+                      of ->
+                          new Value.Outcome(
+                              value(random, of), random.nextBoolean() ? 1 : random.nextDouble()))
+                  .toList());
       default -> Value.ABSENT;
     };
   }

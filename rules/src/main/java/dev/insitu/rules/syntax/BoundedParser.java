@@ -11,8 +11,9 @@ import org.antlr.v4.runtime.Token;
  * The generated parser, with limits on how deep it recurses and how far it looks ahead.
  *
  * <p>It recurses at each parenthesis and at each CASE. CASE may also name a column, so the parser
- * looks ahead for its END, again at each level of nesting that {@link CasePredictor} can't decide. No valid CASE is longer than an
- * expression may be, so neither looking ahead nor reading a CASE goes on for much longer than that.
+ * looks ahead for its END, again at each level of nesting that {@link CasePredictor} can't decide.
+ * No valid CASE is longer than an expression may be, so neither looking ahead nor reading a CASE
+ * goes on for much longer than that.
  */
 final class BoundedParser extends RulesParser {
   private static final int DEEPEST_NESTING = 50;

@@ -35,9 +35,14 @@ class CasePredictorTest {
           "(#)");
 
   @ParameterizedTest
-  @CsvSource({"CASE WHEN b THEN, END", "CASE WHEN END THEN, ELSE (1) END", "CASE, WHEN 1 THEN 1 END"})
+  @CsvSource({
+    "CASE WHEN b THEN, END",
+    "CASE WHEN END THEN, ELSE (1) END",
+    "CASE, WHEN 1 THEN 1 END"
+  })
   void aNestIsNotSearchedAtEachLevel(String opening, String closing) {
-    assertThat(searches((opening + " ").repeat(20) + "x" + (" " + closing).repeat(20))).isLessThanOrEqualTo(2);
+    assertThat(searches((opening + " ").repeat(20) + "x" + (" " + closing).repeat(20)))
+        .isLessThanOrEqualTo(2);
   }
 
   @Test
@@ -45,7 +50,10 @@ class CasePredictorTest {
     SplittableRandom random = new SplittableRandom(1);
     for (int i = 0; i < 1000; i++) {
       String text =
-          fill("CREATE RULE r ON s PARTITION BY # WITHIN 1 DAY PATTERN (a END END) DEFINE a AS # SEVERITY END", random, 3);
+          fill(
+              "CREATE RULE r ON s PARTITION BY # WITHIN 1 DAY PATTERN (a END END) DEFINE a AS # SEVERITY END",
+              random,
+              3);
       RulesParser plain =
           new RulesParser(new CommonTokenStream(new RulesLexer(CharStreams.fromString(text))));
 
@@ -59,7 +67,8 @@ class CasePredictorTest {
     String text = form;
     while (text.contains("#")) {
       List<String> parts = depth == 0 || random.nextInt(3) == 0 ? LEAVES : FORMS;
-      text = text.replaceFirst("#", fill(parts.get(random.nextInt(parts.size())), random, depth - 1));
+      text =
+          text.replaceFirst("#", fill(parts.get(random.nextInt(parts.size())), random, depth - 1));
     }
     return text;
   }

@@ -57,8 +57,7 @@ final class SaveQueue {
 
   CompletableFuture<Receipt> save(byte[] batch, boolean repeatable) {
     if (heldBytes + batch.length > MAX_HELD_BYTES) {
-      return CompletableFuture.failedFuture(
-          Problem.overloaded(TOO_FAST));
+      return CompletableFuture.failedFuture(Problem.overloaded(TOO_FAST));
     }
     Waiting waiting =
         new Waiting(batch, repeatable, monotonicMs.getAsLong(), new CompletableFuture<>());

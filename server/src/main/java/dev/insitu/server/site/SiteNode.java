@@ -18,7 +18,6 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.EventQuestions;
 import dev.insitu.protocol.proto.ListPageQuestion;
 import dev.insitu.protocol.proto.MessageBody;
-import dev.insitu.replication.RaftLog;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.rules.Schema;
