@@ -81,6 +81,17 @@ class ConfirmedChangesTest {
   }
 
   @Test
+  void theRepeatOfAStreamsPutIsConfirmedAfterALaterColumn() throws Exception {
+    String narrow = "CREATE STREAM visits (guest TEXT)";
+    String[] first = coordinators().headersOfNewChange();
+    coordinators().call("PUT", "/v1/streams/visits", narrow, first);
+    coordinators().change("PUT", "/v1/streams/visits", narrow.replace(")", ", room INT NULL)"));
+
+    assertThat(coordinators().call("PUT", "/v1/streams/visits", narrow, first).toString())
+        .contains("room");
+  }
+
+  @Test
   void anUploadThatArrivesLateKeepsLaterEditsAndYieldsToALaterUpload() throws Exception {
     cluster.run("lists", "put", "slow", cluster.file("first.txt", "again\nold\nremoved"));
     Thread.sleep(2 * Time.CLOCKS_DIFFER_MS);

@@ -40,6 +40,7 @@ public final class Rulebook {
   private final LaneTable lanes = new LaneTable();
 
   private final RuleTable rules;
+  private final VersionChanges versions;
 
   private Plan plan = Plan.ADAPTIVE;
   private Message.Catalog catalog = Message.Catalog.NONE;
@@ -58,6 +59,7 @@ public final class Rulebook {
     history = new RuleHistory(store);
     rules =
         new RuleTable(history, lanes, this::parse, () -> plan, this::level, this::sureFoundedMs);
+    versions = new VersionChanges(rules, history, this::parse, this::publish);
     StoredRulebook.read(store, history).ifPresent(this::restore);
   }
 
@@ -128,7 +130,7 @@ public final class Rulebook {
   }
 
   public VersionChanges versions() {
-    return new VersionChanges(rules, history, this::parse, this::publish);
+    return versions;
   }
 
   public RuleSet ruleSet() {

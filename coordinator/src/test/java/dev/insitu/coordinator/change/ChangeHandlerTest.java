@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.change;
 
+import dev.insitu.protocol.proto.ChangeReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;
@@ -255,6 +256,20 @@ class ChangeHandlerTest {
         .isEqualTo(ChangeOutcome.CHANGE_CATALOG_CONFLICT);
     assertThat(audited()).hasSize(1);
     assertThat(log.changes().receiptOf(first).orElseThrow().getRuleVersion()).isOne();
+  }
+
+  @Test
+  void theReceiptOfEachDeletionHasItsOwnVersionAndInstant() {
+    for (int version = 1; version <= 2; version++) {
+      send(newRequest(), newRule(version));
+      RequestStamp request = newRequest();
+      ChangeRule.Builder deletion = ChangeRule.newBuilder().setName("r").setAtMs(nowMs);
+      send(request, envelope(CommandBody.newBuilder().setChangeRule(deletion)));
+
+      assertThat(log.changes().receiptOf(request).orElseThrow())
+          .returns(version, ChangeReceipt::getRuleVersion)
+          .returns(deletion.getAtMs(), ChangeReceipt::getDeletedMs);
+    }
   }
 
   private Command newRule(int bound) {

@@ -257,19 +257,22 @@ final class RuleChanges {
    * once.
    */
   CompletableFuture<Schema> put(Schema wanted, ChangeRequest request) {
+    String scope = "stream " + wanted.name();
     return readLatest(
             before -> {
+              if (changes.madeBefore(request, scope, wanted.text()).isEmpty()) {
               Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
               old.ifPresent(stream -> requireEvolution(stream, wanted));
               requireRoom(before.catalog().streams(), wanted);
               requireSameMeanings(before.ruleSet(), wanted);
+              }
               return new Command.PutStream(wanted, runtime.nowMs());
             })
         .thenCompose(
             put ->
                 append(
                     request,
-                    "stream " + wanted.name(),
+                    scope,
                     wanted.text(),
                     put,
                     new Act(request.by(), Act.Kind.STREAM, wanted.name(), "put", wanted.text())))
