@@ -467,7 +467,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md), and [windows that were held without need](needless-holds.md)
 
 **The checks**
-- [The promises, and how each has fared](promises.md)
+- [The list of promises](list-of-promises.md), and [how each has fared](promises.md)
 - [Checks that excused more than the promises do](strict-checks.md)
 - [The ordeal missed bugs at the limits of a report](auditing-the-invariant.md)
 - [What the fixes since 6c9dd5b cost in bytes](cost-of-the-fixes.md)

@@ -1,171 +1,6 @@
 # The promises, and how each has fared
 
-This is what Insitu promised at commit 6c9dd5b, as listed by readers who wrote none of its code. The list may grow, but no promise is
-ever shortened, weakened or removed. [The results](#results) of each check follow it.
-
-## The list
-
-The sources are the brief, which is the customer's statement of the task; the contract, which says what users may rely on; the README; and
-the pages of [docs](../docs), by name. "Contract 3.2" is the second promise of the contract's section 3. The six promises of that section are
-those of [the README](../README.md#what-it-promises). "Weaker" names the pages whose wording, at 6c9dd5b, promised less. The promise stands all the same.
-
-### Saved data
-
-| no. | promise | source |
-| --- | --- | --- |
-| P1 | A batch is acknowledged only once fsynced on two machines of its site, and every member serves it unchanged afterwards, through kills, pauses, and one old or empty disk at a time. | the brief, contract 3.1, faults |
-| P2 | A batch is saved whole or not at all, and nothing is served that was not sent. A bad one gets 400 with line and reason; a 400 or 429 saves nothing. | contract 5, http-api |
-| P3 | A repeat of an `Idempotency-Key`, at any member within the hour, saves nothing and gets the first answer; with another body it gets 422. | contract 5, http-api |
-| P4 | A site numbers its events from 0 without gaps, and never uses a `seq` twice. | contract 1 |
-| P5 | A read at any member shows all that was acknowledged before it, and a page is empty only at the end. | contract 5, http-api |
-| P6 | Acknowledgements take at most 250 ms at p99 while nothing fails. Weaker: README (slow disks). | contract 3.1 |
-| P7 | A site goes on saving while it is cut off, one member is down, or the coordinators are. | contract 3.1, faults |
-| P8 | Only an explicit command lets a site go on without a disk that may hold its only copy; a `gap` follows and no `seq` recurs. Weaker: faults (rollbacks, a truncated last file and all disks emptied go unnoticed). | contract 3.1, operations |
-| P9 | Probabilities are kept as the doubles sent, an empty cell is a missing value, and an event keeps the columns it was saved under. | contract 1 |
-
-### Alerts
-
-| no. | promise | source |
-| --- | --- | --- |
-| P10 | Every match among saved events is alerted, whatever the order of arrival or the faults, if it ended within the hour. Weaker: faults (longer new windows, huge keys). | the brief, contract 3.2 |
-| P11 | That happens within 2 s of the acknowledgement that completed it if its sites are reachable; a failed member, a failed coordinator or another site's cut is no excuse. Weaker: README, faults, timing (two faults, storms, takeovers, rule changes). | the brief, contract 3.2 |
-| P12 | Otherwise it happens when they return, within 5 s after a cut of under a minute. Weaker: faults (power loss, many held matches, a rule put meanwhile). | the brief, contract 3.2 |
-| P13 | A `gap` stands only for what is over an hour old or truly lost, and names its site and interval; nothing is lost without one. Weaker: faults (a gap in place of a revision after two takeovers; reboots), rules (deleted rules). | contract 3.2, contract 3.6 |
-| P14 | An alert is a hit, and its probability is within 1e-9 of the reference's on all events saved by `as_of` at the sites not in `unheard`. Weaker: faults (windows over 67 minutes). | the brief, contract 3.3 |
-| P15 | `unheard` names only sites whose own reports are missing, never because a coordinator is slow or has failed. Weaker: README, faults (slow, starved or overdue sites). | contract 3.3 |
-| P16 | If an unheard site returns with events in the window, a `revision` with the alert's `id` gives the full probability. Weaker: faults (two sites that no one owner hears). | contract 3, README |
-| P17 | Each match is alerted exactly once, through any failover; under `QUIET` no two alerts of a key are closer than that, across versions too. | the brief, contract 2, contract 3.4 |
-| P18 | The earliest known hit that is not pending is the one alerted, so events in time order give exactly the reference's alerts, under every plan. | contract 2, contract 6 |
-| P19 | Every coordinator serves the same records at the same offsets, and an offset never changes. | contract 3.4, contract 5 |
-| P20 | After an older alert log is restored, a resuming reader gets every later alert, a `gap` or an error, and an alert raised again keeps its `id`. Weaker: faults (rollback in place), operations (`QUIET` and late events). | contract 3.4 |
-| P21 | An alert's `events` are real events of its window, and show each step of a pattern. | contract 5, http-api |
-| P22 | Messages between sites track plausible matches and not the event rate, in storms and with a hot key too. Weaker: costs (up to 1.15 times `central`). | the brief, README |
-
-### Pending and status
-
-| no. | promise | source |
-| --- | --- | --- |
-| P23 | Within 2 s of a site becoming unreachable, each rule that covers it is `pending` and names it; `pending` outranks other statuses. | the brief, contract 2, contract 3.5 |
-| P24 | No key of such a rule is called `clear` meanwhile. | contract 3.5, README |
-| P25 | A window known to hold an event of an unreachable site gets no verdict until it returns. Weaker: faults (a cut just after a takeover, evicted events, two owners). | the brief, contract 3.5 |
-| P26 | If it may be a hit, `/v1/pending` lists it, with the probability known so far. Weaker: faults (a second cut after a takeover, thousands of windows), http-api (only those within the last claim). | contract 3.5 |
-| P27 | A rule with `WAIT FOR ALL SITES` raises no alert without every site, and holds such matches as pending. | contract 3, README |
-| P28 | A key's status is right: `match` with the exact probability if its last window is a hit, `clear` only if it is not. | contract 5, http-api |
-| P29 | Rules name only unreachable sites, and are `live` with nothing pending once all are back. Weaker: README (a slow site can be named). | contract 3.3, contract 5 |
-
-### Isolation
-
-| no. | promise | source |
-| --- | --- | --- |
-| P30 | No key, rule or client delays another's alerts beyond P11. Weaker: faults (floods over many keys, a hot key at a takeover). | contract 3.6 |
-| P31 | No key, rule, client or survivable fault stops or hangs a node; a restarted node becomes ready by itself. | contract 3.6, faults |
-| P32 | Work that can't be done in time is refused before the acknowledgement (429, 422), or delays only its key, shown as `evaluating`, or its rule, shown as `lagging`. A source is refused only for its own rate. | contract 3.6, http-api |
-| P33 | No rule of `examples/rules.sql` lags under the brief's load, storms or faults. | contract 3.6 |
-| P34 | A slow, idle or greedy HTTP client loses only its own share of connections and memory. | http-api |
-
-### Clocks
-
-| no. | promise | source |
-| --- | --- | --- |
-| P35 | No wall clock is trusted: `saved_at` and `as_of` are in one cluster time, which survives restarts. Weaker: README, faults (clocks set while machines are off). | the brief, contract 4 |
-| P36 | With `Source` and `Sent-At`, `time + shift` is within 250 ms of cluster time, except for 5 s after a source appears or steps; without them `shift` is 0. Weaker: faults (paused members). | the brief, contract 4 |
-| P37 | Events are taken in any order up to an hour late; older ones, or ones over a minute ahead, are refused. | contract 4 |
-
-### Rules and streams
-
-| no. | promise | source |
-| --- | --- | --- |
-| P38 | A rule means what section 2 of the contract and rules.md say, in every possible world; one that can't be evaluated exactly in bounded time is refused with the reason when created. | contract 2, rules |
-| P39 | A new or replaced rule prepares for at most 60 s, waits for no unreachable site, and is then `live` or `refused`; `live_from` is never in the future, and 0 for the first rules. | contract 2, rules |
-| P40 | Each window is answered by the version in force at its end, with all its events; the old version stays in force until then, so no promise lapses. | contract 2, rules |
-| P41 | An acknowledged put or delete is not lost; a deleted rule still answers for earlier windows, and for no later one. | contract 5, http-api |
-| P42 | A deleted or replaced rule costs no more than its late events need, and counts against every limit. | contract 2, http-api |
-| P43 | A stream can be created or gain a `NULL` or `DEFAULT` column while the cluster runs; any other change gets 409. | contract 1, contract 5 |
-
-### Readers and connectors
-
-| no. | promise | source |
-| --- | --- | --- |
-| P44 | `/v1/alerts` pages, waits, filters and streams as documented; 410 is only for retained-out offsets, and 416 only beyond the true end. | contract 5, http-api |
-| P45 | Errors are RFC 9457 documents; a node that can't serve answers 503 or 429 with `Retry-After`; an unknown parameter is an error. | contract 5 |
-| P46 | Each Kafka record is saved once through any failover, or goes to the dead letters with its reason. | kafka |
-| P47 | A `read_committed` consumer sees each log record exactly once; the webhook gets each at least once, in order; a failing connector holds up nothing else. | kafka |
-| P48 | Records are kept for 90 days or 10 GB; retention never causes a second alert, and a reader that it overtakes is told. | operations |
-
-### Operations
-
-| no. | promise | source |
-| --- | --- | --- |
-| P49 | A whole site, all coordinators or everything may be killed at once, and starts again from its logs, with no gap. | faults, operations |
-| P50 | A node with an old or empty disk neither votes nor answers until it has caught up, and needs no operator. | faults |
-| P51 | A full, hung or rotten disk takes out only its member, which rejoins or stops rather than answer wrongly. | faults |
-| P52 | Rolling restarts and upgrades, replacing a machine, and adding or removing a coordinator or a site break no promise. Weaker: operations (a removed site's events are left out without mention). | operations |
-| P53 | Coordinators that all lost their disks recover without a command: rules come back from the sites, and the last hour's matches are alerted again. | operations |
-| P54 | `/ready`, `status`, `/metrics` and the logs tell the truth about readiness, lag and what is awaited. | contract 5, operations |
-
-### Security
-
-| no. | promise | source |
-| --- | --- | --- |
-| P55 | Every call but `/ready` and the console's files needs a token (401) of the right role (403), judged before its body is kept. | contract 5, security |
-| P56 | Deployed nodes serve only HTTPS, and their files hold only digests of tokens. | security |
-| P57 | Links and logs use mutual TLS; no stranger or site can speak as another, and forged or replayed datagrams can't make an alert wrong. | security |
-| P58 | No log line or metric holds a key or a token. Weaker: security (the filter knows only shapes). | security |
-| P59 | The console can't be made to run what an event holds, and sends its token only as a header. | console |
-
-### Set-up
-
-| no. | promise | source |
-| --- | --- | --- |
-| P60 | The system is written in Java; `./insitu demo` and `mvn verify` need only Java 17 and Maven, and `./insitu` builds on first use. | the brief, contract 6, README |
-| P61 | `reference` and `simulate` give the centralized answer, and an honest report of bytes. | contract 6 |
-| P62 | `cluster up`, `start`, `cut`, `heal` and `down` do as section 6 of the contract says; `data` holds all that a node writes and nothing that it needs to start. | contract 6 |
-| P63 | `send`, `rules`, `explain`, `alerts`, `deploy`, their exit codes and the first-rule walk-through work as written; a mistake in a file is reported with line and hint. | command-line, first-rule |
-| P64 | It serves 400 sites at 2 million events a second, within the sizes of sizing.md. Weaker: README (this version has not run at full size). | the brief, sizing |
-
-### Added on a second reading of the same documents
-
-| no. | promise | source |
-| --- | --- | --- |
-| P65 | A batch without `time` gets the time of its arrival. With `?site=`, a node of any other site refuses it. An event that a rule would sum as a negative amount is refused. | contract 2, contract 5, http-api, rules |
-| P66 | A request beyond a documented limit is refused before it is acknowledged, with the reason. A rule for which there is no room gets 422 that names the limit, the version in force stays, and a rule can always be deleted. | http-api |
-| P67 | Events stay at their site and expire, and its log is trimmed, so that memory and disk level off under a steady load. | the brief, architecture, sizing |
-| P68 | A site that is cut off goes on saving with the columns that it knows, and gets every change of a stream or rule when it returns. A rule that reads a new column finds its `DEFAULT`, or a missing value, in older events. | rules, command-line |
-| P69 | Putting the stream or rule that is in force changes nothing, but to cancel a preparation or clear a refusal. A later put takes the place of one that is preparing. A version that is refused, deleted or overtaken before it is live has answered for no window, and its number is not used again. | http-api, rules |
-| P70 | A lagging rule's alerts are as exact as any, its keys are `pending` with the reason `evaluating`, and it is `live` again once it has caught up. A version is refused only if it could never catch up. | rules |
-| P71 | A rules file only founds a cluster, which starts once a majority of the voters have the same one. Editing it later changes nothing, and a node whose file disagrees says so. | operations |
-| P72 | A node refuses to start on a data folder of another format, and changes nothing in it. Nodes that share no link format refuse each other, and say so. | operations |
-| P73 | Everything works without UDP, and lost datagrams are sent again over TCP. Weaker: faults, security (a link can be held up for 1.5 s). | operations, faults |
-| P74 | A node whose core thread hangs fails `/ready` after 2 s, others take its roles, and it exits after 5 minutes. A node that is only busy keeps its roles. | faults |
-| P75 | Tokens and certificates can be changed by a rolling restart, without an outage. The certificates of a removed site or coordinator are refused, and its name is never given out again. A node whose certificate is expired or wrong says so. | security, operations, faults |
-| P76 | A stolen member of a site can invent or hide only that site's events, and a stolen machine's files open no other. | security |
-| P77 | The console, `/v1/overview`, `/v1/costs` and `/v1/explain` show what is documented, the rise of an alert's probability is a lower bound, and explaining changes nothing. The OpenAPI file has every call and field. | console, http-api |
-| P78 | `bench`, `ordeal`, `recovery` and `field` check what is documented, and fail if a promise is broken. The number of threads changes only how long a simulation takes. | lab, field-test |
-| P79 | The release archive needs only bash and a Java 17 runtime, and runs under its systemd unit. A node exits with 2 for a mistake in its files, and with 1 for any other failure. | operations |
-
-### Added for the features of 0.2.0 and 0.3.0
-
-These are from the documents at b7ddacb. Streams that change on a running cluster are P43 and P68.
-
-| no. | promise | source |
-| --- | --- | --- |
-| P80 | A confirmed change of a list is not lost, and an upload replaces all entries or none. A reachable site uses the change within 2 s, line permitting, and any other when it returns. | lists |
-| P81 | An event is tested against the version of a list that its site had when saving it, and the site tells from which `seq` each version holds. The first filling also stands for earlier events. | rules, lists |
-| P82 | A pattern over several streams keeps P10 to P21, and its evidence names each event's stream. | rules |
-| P83 | A window of hours or days keeps P10 to P21 after its events have left the site's log, also if members lose their disks. A new such rule is refused, or counts from the instant that it states. | rules |
-| P84 | Under `SETTLE`, a window is judged once, on just the events saved by the first beat after it falls due, and with no site left out. Its alert comes within 2 s of that, and never before. | rules |
-| P85 | An alert's count of events, totals and steps are right, unless it says that they are incomplete. | investigating |
-| P86 | A search gives just the records that fit its filters, newest first and each once, at any coordinator. Counts agree with the log. An export keeps texts as texts. | investigating |
-| P87 | An investigation gives each of the key's events that was acknowledged before the call, once, except at the sites in `unheard` and before `kept_from`. | investigating |
-| P88 | A backtest changes nothing. If it says `exact`, its alerts are the reference's for its span, and otherwise it says what it lacks. | trying-rules |
-| P89 | A shadow is judged like any rule, but its alerts reach only its own log. After a promotion, each window is judged by one of the two. The history has every version that was in force. | trying-rules |
-| P90 | Each alert counts in one case, and a key has one open case. A confirmed change stays, and its repeat has no effect. Of changes that race with one `If-Match`, one wins. | cases |
-| P91 | Each row of a followed folder is saved once or set aside once, through rotation, a kill of the sender and a failover. Sending a file with times again saves only what is missing. | files |
-| P92 | Every reachable node accepts a new token, and refuses a revoked one, within 5 s. No old or empty disk undoes a revocation. | security |
-| P93 | Each change of a rule, list, stream, token or case, and each investigation, has a lasting record in the audit trail, under its caller's name. | security |
-| P94 | A backup can be taken through a failover, and holds every change that was confirmed before it began. A damaged one is refused. | backups |
-| P95 | A restore adds what is missing and removes nothing. It uses no offset twice, and gives no match a second alert. | backups |
-| P96 | Old and new builds work together, and a node can go back, until the level is raised. `upgrade` refuses while a node is old or silent. Every later build opens the stored data whole. | operations |
+The numbers are those of [the list of promises](list-of-promises.md).
 
 ## Results
 
@@ -196,7 +31,7 @@ members and coordinators, whole and one-way cuts, old and empty disks, restores 
 clocks, and changes of streams and rules. No power was lost, no node's wall clock was set, no file was damaged, no input was made to be costly, and no cluster ran for over five minutes.
 
 **Check 2** repeated 13 of those 15 clusters with another seed, once each, on eight cores, while other work loaded the machine's other cores. The two that cover
-P8, P9, P43, P54, tokens' roles and parts of P65 to P75 were not run, for lack of time, so it does not show that P43 is mended. No node died of itself.
+P8, P9, P43, P54, tokens' roles and parts of P97 to P107 were not run, for lack of time, so it does not show that P43 is mended. No node died of itself.
 The logs of the cluster without faults and of the storm with five takeovers show no takeover without a fault, and no change of a site's leader.
 
 Catching up after a takeover and a site's return was slower than in check 1. Under the `central` plan 9 alerts were late, where none had been, and `/v1/pending` answered 503
@@ -207,7 +42,7 @@ their majority, event streams ended with an `error` event that held a 503. All 1
 stream just ends, and the same check, unchanged and with the same seed, showed no violation.
 
 **Check 3** repeated the 13 clusters of check 2 with seed 7201, once each, on eight cores, while other work loaded the machine's other cores. A fourteenth, with seed 7202, ran once.
-It covers P8, P9, P43 to P45, P54 and P55, and was extended to parts of P65, P66, P69, P71, P72, P77 and P79. Nothing that was acknowledged was lost, and no alert was missed, false or double.
+It covers P8, P9, P43 to P45, P54 and P55, and was extended to parts of P97, P98, P101, P103, P104, P109 and P79. Nothing that was acknowledged was lost, and no alert was missed, false or double.
 
 P15 and P29 broke for the first time in these checks. In a storm on lines of 1 Mbit/s, a site returned from a cut of 16 s and was heard for 5 s. It was then named as unreachable for most of a second, with
 no new fault. That fits the known issue of a full line, but the cause was not traced. The same storm had 489 of the alerts that were late after a return, and changes of rules in a storm had the other 95.
@@ -279,19 +114,19 @@ Under the `central` plan none was late this time. The slowest alert outside a st
 | P62 | held | held as far as the faults used these commands | held as far as the faults used these commands |
 | P63 | not checked | not checked | not checked |
 | P64 | not checked | not checked | not checked |
-| P65 | held for `?site=` and negative amounts; the time of arrival was not checked | not checked | held |
-| P66 | held for the sizes of a body, a text and a rule; the other limits were not tried | not checked | held for the sizes of a body, a batch, a text and a rule, and for events' times; the limits on rules' room were not tried |
-| P67 | not checked | not checked | not checked |
-| P68 | held | not checked | held |
-| P69 | held for putting the same stream again; the rest was not checked | not checked | held for repeated, cancelling and overtaking puts, and for version numbers; refusals were not tried |
-| P70 | not checked | not checked | not checked |
-| P71 | not checked | not checked | held for a file that was edited later; founding with files that differ was not tried |
-| P72 | not checked | not checked | held for data folders; link formats were not tried |
-| P73 | not checked | not checked | not checked |
-| P74 | not checked | not checked | not checked |
-| P75 | held for adding tokens by restarts; the rest was not checked | not checked | held for adding tokens by restarts; the rest was not checked |
-| P76 | not checked | not checked | not checked |
-| P77 | not checked | not checked | held in that explaining added no rule; the rest was not checked |
+| P97 | held for `?site=` and negative amounts; the time of arrival was not checked | not checked | held |
+| P98 | held for the sizes of a body, a text and a rule; the other limits were not tried | not checked | held for the sizes of a body, a batch, a text and a rule, and for events' times; the limits on rules' room were not tried |
+| P99 | not checked | not checked | not checked |
+| P100 | held | not checked | held |
+| P101 | held for putting the same stream again; the rest was not checked | not checked | held for repeated, cancelling and overtaking puts, and for version numbers; refusals were not tried |
+| P102 | not checked | not checked | not checked |
+| P103 | not checked | not checked | held for a file that was edited later; founding with files that differ was not tried |
+| P104 | not checked | not checked | held for data folders; link formats were not tried |
+| P105 | not checked | not checked | not checked |
+| P106 | not checked | not checked | not checked |
+| P107 | held for adding tokens by restarts; the rest was not checked | not checked | held for adding tokens by restarts; the rest was not checked |
+| P108 | not checked | not checked | not checked |
+| P109 | not checked | not checked | held in that explaining added no rule; the rest was not checked |
 | P78 | not checked | not checked | not checked |
 | P79 | not checked | not checked | held for the exit codes of a malformed file and of a node that runs already; the archive was not tried |
 
@@ -312,8 +147,8 @@ The seeds differ too, so one clean run proves no fix. In neither was an acknowle
 | P13 | held to the letter, but [a short cut left a needless gap](needless-gap-after-late-events.md) | held |
 | P1 to P7, P14, P17, P18, P20, P21, P23, P24, P28, P29, P33, P36, P37, P39 to P41, P49, P50, P53, P62 | held; no power loss was tried | held; no power loss was tried |
 | P9, P30, P31, P35, P44, P45, P55, P58 | held in the parts that these faults reach | the same |
-| P8, P43, P65, P68 | held | not checked |
-| P38, P51, P52, P54, P66, P69, P77 | held in part | not checked |
+| P8, P43, P97, P100 | held | not checked |
+| P38, P51, P52, P54, P98, P101, P109 | held in part | not checked |
 | all others | not checked | not checked |
 
 Beside check 4, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke promises that the 13 clusters hold or do not cover:
@@ -335,7 +170,7 @@ P10, P13, P14, P16, P19, P20, P25, P28, P31, P39 to P41, P44, P46, P47, P49, P52
 | P9, P30, P31, P35, P44, P45, P55, P58 | held in the parts that these faults reach | the same |
 | all others | not checked | not checked |
 
-Beside check 6, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke P11, P14, P25, P30, P31, P40, P44, P47, P48, P51, P54, P63 and P77.
+Beside check 6, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke P11, P14, P25, P30, P31, P40, P44, P47, P48, P51, P54, P63 and P109.
 Each of those bugs has [its own file](README.md#bugs).
 
 **Checks 8 and 9** ran in the same way on one commit, and show how much the delays depend on the seed and the machine. In check 9 other work kept its load average between 95 and 140. In neither was an acknowledged event lost, or an alert missed, false or double.
@@ -350,7 +185,7 @@ Each of those bugs has [its own file](README.md#bugs).
 | P33 | **broken** twice by a standard rule that said `lagging` | **broken** in five clusters, for up to 46 s |
 | P1 to P7, P10, P13 to P21, P23, P24, P27, P29, P36, P37, P39 to P41, P49, P50, P53, P62 | held; no power loss was tried | held; no power loss was tried |
 | P9, P30, P31, P35, P44, P45, P55, P58 | held in the parts that these faults reach | the same |
-| P38, P43, P66, P68, P69, P73 | not checked | held in part |
+| P38, P43, P98, P100, P101, P105 | not checked | held in part |
 | all others | not checked | not checked |
 
 Beside check 9, two more testers attacked the clients, the connectors and the operator's procedures, and others then attacked the fixes. They broke P8, P10, P13, P14, P26 to P28, P30, P31, P41, P46, P47, P53, P54 and P63.
@@ -639,7 +474,7 @@ From minute 6 to 65, takeovers came faster than loads ended, with under a core f
 | --- | --- |
 | open files | Level: at most 134 for a member, and 240 for a coordinator. |
 | a member's live heap | It grew from 45 MB to 93 MB by minute 88, and had 97 MB ten minutes later. |
-| a member's disk | At most 70 MB. The trim marker had moved, but no segment of 8 MB was yet old enough to go, so P67 is not shown for it. |
+| a member's disk | At most 70 MB. The trim marker had moved, but no segment of 8 MB was yet old enough to go, so P99 is not shown for it. |
 | a coordinator's disk | Its log was trimmed. Two ended with 260 MB. The third had 467 MB, as it kept the snapshot from which it was rebuilt beside a newer one. |
 | a standby coordinator's live heap | 34 to 50 MB, but 312 MB on 77dac3d, 95 s after it gave up its shards. It held 2.6 million places of `SentIndex`. We have not traced that. |
 

@@ -114,8 +114,8 @@ public final class VersionChanges {
   /** Notes the version that this change has just put or deleted. */
   void noteResult(ChangeRule change, ChangeReceipt.Builder receipt) {
     if (change.getText().isEmpty()) {
-      latestDeletion
-          .ifPresent(it -> receipt.setRuleVersion(it.version()).setDeletedMs(it.fromMs()));
+      latestDeletion.ifPresent(
+          it -> receipt.setRuleVersion(it.version()).setDeletedMs(it.fromMs()));
     } else {
       rules.named(change.getName()).newest().ifPresent(it -> receipt.setRuleVersion(it.version()));
     }

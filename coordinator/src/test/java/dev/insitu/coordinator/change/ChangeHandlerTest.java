@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.change;
 
-import dev.insitu.protocol.proto.ChangeReceipt;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.protobuf.ByteString;

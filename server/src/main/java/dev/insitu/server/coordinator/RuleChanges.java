@@ -261,10 +261,10 @@ final class RuleChanges {
     return readLatest(
             before -> {
               if (changes.madeBefore(request, scope, wanted.text()).isEmpty()) {
-              Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
-              old.ifPresent(stream -> requireEvolution(stream, wanted));
-              requireRoom(before.catalog().streams(), wanted);
-              requireSameMeanings(before.ruleSet(), wanted);
+                Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
+                old.ifPresent(stream -> requireEvolution(stream, wanted));
+                requireRoom(before.catalog().streams(), wanted);
+                requireSameMeanings(before.ruleSet(), wanted);
               }
               return new Command.PutStream(wanted, runtime.nowMs());
             })
