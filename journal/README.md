@@ -292,6 +292,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A repeated deletion told of another one](repeat-told-another-deletion.md)
 - [A renewal without an ID token ended a sign-in](renewal-without-an-id-token.md)
 - [A revoked token worked for a moment after a start](revoked-token-after-a-start.md)
+- [The filter of the logs missed e-mail addresses](mail-addresses-in-logs.md)
 
 **Backups and restores**
 - [A backup could lack its own audit record](backup-lacked-its-audit-record.md)

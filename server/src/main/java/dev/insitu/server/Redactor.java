@@ -9,8 +9,8 @@ import java.util.List;
 import java.util.regex.Pattern;
 
 /**
- * Takes tokens and phone numbers out of a log. Our own messages hold none, but an exception or a
- * library may quote anything, so it works on the stream that they all end up in.
+ * Takes tokens, phone numbers and e-mail addresses out of a log. Our own messages hold none, but an
+ * exception or a library may quote anything, so it works on the stream that they all end up in.
  */
 public final class Redactor extends OutputStream {
   private static final String HIDDEN = "***";
@@ -18,6 +18,10 @@ public final class Redactor extends OutputStream {
 
   /** A presented token, one that we made, or data printed in hexadecimal. */
   private static final Pattern TOKEN = Pattern.compile("(?i)(?<=bearer )\\S+|[0-9a-f]{32,}");
+
+  /** An e-mail address up to its domain. */
+  private static final Pattern MAILBOX =
+      Pattern.compile("(?U)[\\w.+'-]{1,64}+(?=(@|%40)[\\w.-]{1,253}\\.\\p{L}{2})");
 
   /** All but the last two digits of an international number, or of any long one. */
   private static final Pattern NUMBER =
@@ -57,8 +61,9 @@ public final class Redactor extends OutputStream {
     for (String secret : secrets) {
       rest = rest.replace(secret, HIDDEN);
     }
+    rest = MAILBOX.matcher(TOKEN.matcher(rest).replaceAll(HIDDEN)).replaceAll(HIDDEN);
     return PLACE_OR_NUMBER
-        .matcher(TOKEN.matcher(rest).replaceAll(HIDDEN))
+        .matcher(rest)
         .replaceAll(found -> found.group(1) == null ? HIDDEN : "$1");
   }
 }

@@ -23,6 +23,9 @@ class RedactorTest {
           key=+385911234567,                     | key=***67,
           keys/%2B385911234567                   | keys/%2B***67
           0911234567 and +385 (91) 123-4567      | ***67 and ***67
+          key "iva.horvat+1@mail.example.com"    | key "***@mail.example.com"
+          keys/željko%40example.hr               | keys/***%40example.hr
+          at java.base@17.0.15/java.lang.Thread  | at java.base@17.0.15/java.lang.Thread
           the token open-sesame                  | the token ***
           Authorization: bearer whatever         | Authorization: bearer ***
           0123456789abcdef0123456789abcdef       | ***
