@@ -38,6 +38,8 @@ The same profile showed that each request went through the tokens of all 400 sit
 The new snapshots have two passes, and the second brings only the terms of a key with events. After a long outage the passes go shard by shard, and a part of the second could run on into a shard that the first had not reached.
 An open key then counted as loaded from that site, so its events were dropped as a repeat. Terms alone no longer count (`ColdStartTest`). We found that by reading, and did not trace the five keys with missed alerts one by one.
 No released version had this bug. Neither the ordeal nor the rig had shown it.
+`LongLoadTest` shows it on a simulated cluster, where 5 of 400 matches get no alert without the fix. That takes four things at once: an outage of over 30 s, a replay with first claims (so more than three sites),
+keys that the second pass selects, as it does if their events are over half an hour old, and heavier keys that hold up their lookups.
 
 The check also said that the logs differed in length. Each coordinator's reader stopped at its own time, while senders were still working off their backlog.
 

@@ -27,4 +27,4 @@ A seed takes about 14 s of a core. The profile is flat: half is the coordinators
 
 The wrong answer that 0ac82808 mended had shown only on real clusters. So the seeds from 980,000,000,000 on have scans in parts of 32 to 256 bytes, an outage of all
 coordinators for 30 to 55 s, and then a takeover every 5 to 27 s. **With that fix taken out, 52 such seeds still gave no wrong answer,** so the family does not yet reach that bug.
-It probably needs thousands of keys, and shards whose checkpoints differ. Every match got its alert by the end of the calm. We did not measure the progress between takeovers.
+It needs thousands of keys, which [`LongLoadTest`](full-size-takeovers.md#the-probe-a-retry-storm-and-wrong-answers) has. Every match got its alert by the end of the calm. We did not measure the progress between takeovers.

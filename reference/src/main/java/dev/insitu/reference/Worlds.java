@@ -84,6 +84,10 @@ final class Worlds {
     }
   }
 
+  boolean readsOnly(BitSet known) {
+    return Arrays.stream(columns).allMatch(known::get);
+  }
+
   boolean isCertain(Schema stream) {
     return Arrays.stream(columns).allMatch(it -> stream.columns().get(it).type().isCertain());
   }

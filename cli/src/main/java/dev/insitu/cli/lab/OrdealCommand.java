@@ -33,7 +33,8 @@ public final class OrdealCommand implements Callable<Integer> {
               + " those from 950000000000 on have two streams, those from 960000000000 on also have windows of hours or days,"
               + " those from 970000000000 on have rules with SETTLE,"
               + " those from 980000000000 on have takeovers that come faster than loads end,"
-              + " and those from 990000000000 on have failing appends and slow background work.")
+              + " those from 990000000000 on have failing appends and slow background work,"
+              + " and those from 2000000000000 on mix those features with removed sites, lost events and restored logs.")
   long seed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")
@@ -80,7 +81,7 @@ public final class OrdealCommand implements Callable<Integer> {
     Checker.Verdict verdict;
     try {
       verdict = new Ordeal(one, apart, diary ? out::println : null).run().verdict();
-    } catch (RuntimeException crash) {
+    } catch (RuntimeException | AssertionError crash) {
       verdict =
           new Checker.Verdict(
               List.of(

@@ -3,15 +3,12 @@ package dev.insitu.lab.history;
 import dev.insitu.lab.history.History.Sighting;
 import dev.insitu.lab.history.History.Term;
 import dev.insitu.lab.history.Violation.Kind;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /** Holds a {@link History} against the promises, with the reference as the only judge of rules. */
 public final class Checker {
@@ -58,15 +55,15 @@ public final class Checker {
     StatusCheck.run(history, violations);
     PreparationCheck.run(history, endMs, violations);
     List<Sighting> log = new ArrayList<>(agreedLog(history, violations));
-    log.removeIf(sighting -> repeatsASitesGap(history, sighting));
+    GapCheck gaps = new GapCheck(history);
+    gaps.checkLossesAreTold(log, violations);
+    log.removeIf(gaps::repeatsASitesGap);
     int alerts = 0;
     for (Sighting sighting : log) {
       if (sighting.record() instanceof Command.Alert alert) {
         alerts += alert.revision() ? 0 : 1;
-      } else if (sighting.record() instanceof Command.Gap gap
-          && !hasCause(history, gap, sighting.seenAtMs())) {
-        violations.add(
-            new Violation(Kind.GAP, gap + " is for no windows that expired in an outage or lag"));
+      } else if (sighting.record() instanceof Command.Gap gap) {
+        gaps.check(gap, sighting.seenAtMs(), violations);
       }
     }
     List<Delay> delays = judgeRules(history, log, endMs, violations);
@@ -87,6 +84,7 @@ public final class Checker {
     for (Term term : history.terms) {
       Evidence evidence = new Evidence(history, events, term, log, endMs);
       new TruthCheck(evidence, violations).run();
+      new EarliestCheck(history, evidence).run(violations);
       new HeldCheck(history, evidence).run(violations);
       new ListingCheck(history, evidence).run(violations);
       DeadlineCheck deadlines = new DeadlineCheck(history, evidence);
@@ -99,58 +97,14 @@ public final class Checker {
     return delays;
   }
 
-  /** A gap may stand only for windows that have expired, in an outage or a lag. */
-  private static boolean hasCause(History history, Command.Gap gap, long seenMs) {
-    if (gap.untilMs() + Time.LATEST_MS > seenMs) {
-      return false;
-    }
-    return gap.rule().isEmpty()
-        ? hadOutage(history, gap.site(), seenMs) || Lags.explainSiteGap(history, gap, seenMs)
-        : Lags.explainRuleGap(history, gap);
-  }
-
-  /**
-   * A rule that waits for all sites gets a gap for the windows that expired while one was away. It
-   * excuses nothing here, so that site's own gap is still demanded.
-   */
-  private static boolean repeatsASitesGap(History history, Sighting sighting) {
-    return sighting.record() instanceof Command.Gap gap
-        && gap.site().equals(Command.Gap.ALL_SITES)
-        && gap.untilMs() + Time.LATEST_MS <= sighting.seenAtMs()
-        && !Lags.explainRuleGap(history, gap)
-        && history.terms.stream()
-            .filter(term -> term.fromMs() <= gap.untilMs() && gap.fromMs() <= term.untilMs())
-            .map(Term::rule)
-            .filter(rule -> rule.name().equals(gap.rule()) && rule.waitsForAllSites())
-            .anyMatch(rule -> waitedForASite(history, rule, gap, sighting.seenAtMs()));
-  }
-
-  private static boolean waitedForASite(History history, Rule rule, Command.Gap gap, long seenMs) {
-    Stream<String> sites =
-        Stream.concat(
-            history.faults.stream().filter(Fault::delaysItsSite).map(Fault::site),
-            history.sightings.stream()
-                .map(Sighting::record)
-                .filter(Command.Gap.class::isInstance)
-                .map(other -> ((Command.Gap) other).site())
-                .filter(site -> !site.equals(Command.Gap.ALL_SITES)));
-    return sites
-        .filter(rule::covers)
-        .map(site -> new Command.Gap(site, gap.fromMs(), gap.untilMs(), gap.raisedAtMs()))
-        .anyMatch(ofSite -> hasCause(history, ofSite, seenMs));
-  }
-
-  private static boolean hadOutage(History history, String site, long beforeMs) {
-    return history.faults.stream()
-        .filter(fault -> fault.fromMs() <= beforeMs && fault.kind() != Fault.Kind.BACKFILL)
-        .anyMatch(it -> it.delaysEverything() || (it.delaysItsSite() && it.site().equals(site)));
-  }
-
   /** The first sighting at each offset. */
   private static TreeMap<Long, Sighting> firstSightings(
       History history, List<Violation> violations) {
     TreeMap<Long, Sighting> log = new TreeMap<>();
     for (Sighting sighting : history.sightings) {
+      if (history.restores.stream().anyMatch(it -> it.takes(sighting))) {
+        continue;
+      }
       Sighting first = log.getOrDefault(sighting.offset(), sighting);
       if (!first.record().equals(sighting.record())) {
         String detail =
@@ -167,7 +121,13 @@ public final class Checker {
   private static List<Sighting> agreedLog(History history, List<Violation> violations) {
     TreeMap<Long, Sighting> log = firstSightings(history, violations);
     long length = log.isEmpty() ? 0 : log.lastKey() + 1;
-    if (length != log.size()) {
+    GapCheck gaps = new GapCheck(history);
+    if (log.values().stream()
+        .anyMatch(
+            it ->
+                it.offset() > 0
+                    && !log.containsKey(it.offset() - 1)
+                    && !gaps.tellsOfARestore(it.record()))) {
       violations.add(new Violation(Kind.DIVERGED, "the log skips offsets below " + length));
     }
     for (Map.Entry<String, Long> end : history.logEnds.entrySet()) {

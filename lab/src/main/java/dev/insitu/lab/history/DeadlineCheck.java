@@ -16,12 +16,12 @@ import java.util.TreeMap;
 
 /** Promise 2: an alert stands for every hit, in time. */
 final class DeadlineCheck {
-  private final History history;
+  private final HeldCheck held;
   private final Evidence evidence;
   private final Rule rule;
 
   DeadlineCheck(History history, Evidence evidence) {
-    this.history = history;
+    this.held = new HeldCheck(history, evidence);
     this.evidence = evidence;
     this.rule = evidence.rule;
   }
@@ -138,7 +138,7 @@ final class DeadlineCheck {
       if (seenByEnd.isEmpty() && !hasLate && !sliding.isHit()) {
         continue;
       }
-      long seenMs = Math.min(firstSeenMs(seenByEnd, endMs), evidence.givenUpMs(endMs));
+      long seenMs = Math.min(firstSeenMs(seenByEnd, endMs), evidence.givenUpMs(key, endMs));
 
       List<Saved> window = evidence.window(events, endMs);
       long owedBeforeMs =
@@ -188,19 +188,10 @@ final class DeadlineCheck {
     return Optional.empty();
   }
 
-  /**
-   * Whether the site had sent an event of the window's key and span without a column that the rule
-   * reads. Nobody can tell that such an event is irrelevant, so the window must wait for the site.
-   */
   private boolean holdsByUnreadableEvent(Fault fault, String key, List<Saved> window) {
-    if (!fault.delaysItsSite() || !rule.covers(fault.site()) || window.isEmpty()) {
-      return false;
-    }
-    long endMs = endOf(window);
-    return history.received.getOrDefault(key, List.of()).stream()
-        .filter(it -> it.site().equals(fault.site()) && it.atMs() < fault.untilMs())
-        .filter(it -> it.push().timeMs() > endMs - rule.withinMs() && it.push().timeMs() <= endMs)
-        .anyMatch(it -> it.doubters().test(rule));
+    return fault.delaysItsSite()
+        && !window.isEmpty()
+        && held.hadSentUnreadable(fault.site(), key, endOf(window), fault.untilMs());
   }
 
   private boolean delays(Fault fault, List<Saved> window) {

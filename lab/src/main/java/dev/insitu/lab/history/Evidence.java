@@ -110,15 +110,45 @@ final class Evidence {
 
   /**
    * When a gap record first stood for the rule's window with this end, or {@code Time.MAX_TIME}. It
-   * can do so only once the window has expired.
+   * can do so only once the window has expired, or has lost events.
    */
-  long givenUpMs(long windowEndMs) {
+  long givenUpMs(String key, long windowEndMs) {
     return ruleGaps.entrySet().stream()
         .filter(
             gap -> gap.getKey().fromMs() <= windowEndMs && windowEndMs <= gap.getKey().untilMs())
         .mapToLong(Map.Entry::getValue)
         .filter(seenMs -> windowEndMs + Time.LATEST_MS <= seenMs)
-        .reduce(Time.MAX_TIME, Math::min);
+        .reduce(spoiledMs(key, windowEndMs), Math::min);
+  }
+
+  /**
+   * When the window lost an event, if a gap record owns up to that, or {@code Time.MAX_TIME}. Under
+   * SETTLE it is enough that it began before that record, since nobody can tell what it lacks.
+   */
+  long spoiledMs(String key, long windowEndMs) {
+    long firstMs = Time.MAX_TIME;
+    for (Loss loss : history.losses) {
+      boolean hasLost = window(key, windowEndMs).stream().anyMatch(loss::takes);
+      if (gaps.stream()
+          .filter(gap -> loss.isToldBy(gap) && rule.covers(gap.site()))
+          .filter(gap -> gap.fromMs() <= windowEndMs && windowEndMs <= gap.untilMs())
+          .anyMatch(
+              gap ->
+                  hasLost || rule.settles() && windowEndMs - rule.reachMs() <= gap.raisedAtMs())) {
+        firstMs = Math.min(firstMs, loss.atMs());
+      }
+    }
+    return firstMs;
+  }
+
+  /** Whether the event's site had gone on without it by then. */
+  boolean wasLost(Saved event, long atMs) {
+    return history.losses.stream()
+        .anyMatch(it -> !it.isRemoval() && it.atMs() < atMs && it.takes(event));
+  }
+
+  boolean isRemoved(String site, long atMs) {
+    return history.isRemoved(site, atMs);
   }
 
   /** Whether the site's reports for this version may be missing, though its others are not. */
@@ -139,13 +169,20 @@ final class Evidence {
 
   /** All that was ever saved in this window. */
   List<Saved> window(String key, long windowEndMs) {
-    return window(relevantByKey.computeIfAbsent(key, this::relevantEvents), windowEndMs);
+    return between(key, rule.firstMs(windowEndMs), rule.lastMs(windowEndMs));
+  }
+
+  /** The key's relevant events from one instant to another, both included. */
+  List<Saved> between(String key, long firstMs, long lastMs) {
+    return between(relevantByKey.computeIfAbsent(key, this::relevantEvents), firstMs, lastMs);
+  }
+
+  private static List<Saved> between(List<Saved> events, long firstMs, long lastMs) {
+    return events.subList(countUpTo(events, firstMs - 1), countUpTo(events, lastMs));
   }
 
   List<Saved> window(List<Saved> events, long windowEndMs) {
-    return events.subList(
-        countUpTo(events, rule.firstMs(windowEndMs) - 1),
-        countUpTo(events, rule.lastMs(windowEndMs)));
+    return between(events, rule.firstMs(windowEndMs), rule.lastMs(windowEndMs));
   }
 
   /** Of a window's events, those that end it, or start it if the rule ends in an absence. */

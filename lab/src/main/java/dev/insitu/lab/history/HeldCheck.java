@@ -4,9 +4,11 @@ import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.Received;
 import dev.insitu.lab.history.History.Saved;
 import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.AlertCommands.Alert;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +28,9 @@ final class HeldCheck {
   private final History history;
   private final Evidence evidence;
   private final Rule rule;
+
+  /** Each page of the pending list asks about the same events again. */
+  private final IdentityHashMap<Saved, Long> sentForGoodMs = new IdentityHashMap<>();
 
   HeldCheck(History history, Evidence evidence) {
     this.history = history;
@@ -47,7 +52,7 @@ final class HeldCheck {
         .filter(it -> alert.unheard().contains(it.site()) && it.readers().test(rule))
         .filter(it -> it.push().timeMs() > alert.endMs() - rule.withinMs())
         .filter(it -> it.push().timeMs() <= alert.endMs())
-        .filter(it -> isSafe(it, seen.atMs()))
+        .filter(it -> safeAfterMs(it) < seen.atMs() && !history.isRemoved(it.site(), seen.atMs()))
         .filter(it -> window.stream().anyMatch(saved -> isOf(it, saved)))
         .findFirst()
         .ifPresent(
@@ -61,13 +66,31 @@ final class HeldCheck {
 
   /** Whether the coordinators had this event for good before an instant. */
   boolean wasSent(String key, Saved saved, long beforeMs) {
-    return history.received.getOrDefault(key, List.of()).stream()
-        .anyMatch(
-            it ->
-                it.push().timeMs() == saved.timeMs()
-                    && it.readers().test(rule)
-                    && isOf(it, saved)
-                    && isSafe(it, beforeMs));
+    return sentForGoodMs.computeIfAbsent(
+            saved,
+            unused ->
+                history.received.getOrDefault(key, List.of()).stream()
+                    .filter(
+                        it ->
+                            it.push().timeMs() == saved.timeMs()
+                                && it.readers().test(rule)
+                                && isOf(it, saved))
+                    .mapToLong(this::safeAfterMs)
+                    .reduce(Time.MAX_TIME, Math::min))
+        < beforeMs;
+  }
+
+  /**
+   * Whether the site had sent an event of the window's key and span without a column that the rule
+   * reads. Nobody can tell that such an event is irrelevant, so the window must wait for the site.
+   */
+  boolean hadSentUnreadable(String site, String key, long endMs, long beforeMs) {
+    return rule.covers(site)
+        && history.received.getOrDefault(key, List.of()).stream()
+            .filter(it -> it.site().equals(site) && it.atMs() < beforeMs)
+            .filter(
+                it -> it.push().timeMs() > endMs - rule.withinMs() && it.push().timeMs() <= endMs)
+            .anyMatch(it -> it.doubters().test(rule));
   }
 
   private boolean isOf(Received received, Saved saved) {
@@ -78,17 +101,18 @@ final class HeldCheck {
             .allMatch(column -> received.push().values().get(column).equals(values.get(column)));
   }
 
-  /** Whether the coordinators had the time, before this instant, to make the event durable. */
-  private boolean isSafe(Received received, long beforeMs) {
+  /** The instant by which the coordinators have had the time to make the event durable. */
+  private long safeAfterMs(Received received) {
     long atMs = received.atMs();
-    if (atMs + COMMIT_MS < beforeMs && isCalm(null, atMs, atMs + COMMIT_MS)) {
-      return true;
+    if (isCalm(null, atMs, atMs + COMMIT_MS)) {
+      return atMs + COMMIT_MS;
     }
     return evidence.faults.stream()
         .flatMapToLong(fault -> LongStream.of(fault.fromMs() + RETOLD_MS, fault.recoveredMs()))
         .map(overMs -> Math.max(atMs, overMs + 1))
-        .filter(fromMs -> fromMs + RETOLD_MS < beforeMs)
-        .anyMatch(fromMs -> isCalm(received.site(), fromMs, fromMs + RETOLD_MS));
+        .filter(fromMs -> isCalm(received.site(), fromMs, fromMs + RETOLD_MS))
+        .map(fromMs -> fromMs + RETOLD_MS)
+        .reduce(Time.MAX_TIME, Math::min);
   }
 
   /** Whether no fault of the coordinators shows in a span, nor one of the site if it is given. */

@@ -74,6 +74,12 @@ public final class History {
 
   record Sighting(String coordinator, long offset, Command.Published record, long seenAtMs) {}
 
+  record Restore(long keptRecords, long atMs) {
+    boolean takes(Sighting sighting) {
+      return sighting.offset() >= keptRecords && sighting.seenAtMs() <= atMs;
+    }
+  }
+
   record RuleAnswer(
       String rule, boolean pending, List<String> unreachable, long askedMs, long answeredMs) {}
 
@@ -113,6 +119,8 @@ public final class History {
   /** They are kept apart from the other faults, since they excuse only some rules. */
   final List<Fault> throttles = new ArrayList<>();
 
+  final List<Loss> losses = new ArrayList<>();
+  final List<Restore> restores = new ArrayList<>();
   final List<FilterChange> filterChanges = new ArrayList<>();
 
   /** Only a simulation can tell of them. */
@@ -222,6 +230,24 @@ public final class History {
     (fault.kind() == Fault.Kind.THROTTLE ? throttles : faults).add(fault);
   }
 
+  /** A removed site is as one that stays down. */
+  public synchronized void lost(Loss loss) {
+    losses.add(loss);
+    if (loss.isRemoval()) {
+      fault(new Fault(Fault.Kind.SITE_DOWN, loss.site(), loss.atMs(), Time.MAX_TIME));
+    }
+  }
+
+  boolean isRemoved(String site, long atMs) {
+    return losses.stream()
+        .anyMatch(it -> it.isRemoval() && it.site().equals(site) && it.atMs() <= atMs);
+  }
+
+  /** All coordinators were stopped, and given a copy of the log that ends before this offset. */
+  public synchronized void logRestored(long keptRecords, long atMs) {
+    restores.add(new Restore(keptRecords, atMs));
+  }
+
   /** A version lags at a site, which by now has made no progress with it for 5 s. */
   public synchronized void ruleStalled(String site, String rule, int version, long atMs) {
     stalls.add(new Stall(site, rule, version, atMs, Time.MAX_TIME));
@@ -267,7 +293,7 @@ public final class History {
     pendingPages.add(new PendingPage(windows, false, askedMs, answeredMs));
   }
 
-  /** A site has kept more than it had announced, whether or not a match was lost by it. */
+  /** An audit has found a node in a wrong state, whether or not a match was lost by it. */
   public synchronized void breached(String detail) {
     breaches.add(new Violation(Violation.Kind.INVARIANT, detail));
   }

@@ -82,7 +82,9 @@ final class LagStatusCheck {
     }
     // A status is of the last WITHIN, also if the rule's own windows stop short of their ends.
     List<Saved> window =
-        evidence.window(answer.key(), endMs + (evidence.rule.endsInAbsence() ? 1 : 0));
+        evidence.window(answer.key(), endMs + (evidence.rule.endsInAbsence() ? 1 : 0)).stream()
+            .filter(it -> !evidence.wasLost(it, answer.answeredMs()))
+            .toList();
     List<Event> sure = counted(window, answer, endMs);
     if (sure.isEmpty() || (evidence.rule.settles() && isExplainedByLaterEvents(window, answer))) {
       return;

@@ -96,7 +96,7 @@ final class ListingCheck {
           || (rule.settles() && !evidence.settlesAsHit(window, endMs))) {
         continue;
       }
-      long alertedMs = alertedMs(key, endMs);
+      long alertedMs = Math.min(alertedMs(key, endMs), evidence.spoiledMs(key, endMs));
       long asOfMs = rule.settles() ? evidence.asOfMs(window, endMs) : Time.MAX_TIME;
       List<Saved> noHit = List.of();
       for (Occasion occasion : occasions) {
@@ -171,6 +171,7 @@ final class ListingCheck {
         .filter(fault -> fault.kind() == Fault.Kind.SITE_CUT && rule.covers(fault.site()))
         .filter(cut -> cut.fromMs() <= dueMs(page) && page.answeredMs() <= cut.untilMs())
         .map(Fault::site)
+        .filter(site -> !history.isRemoved(site, page.answeredMs()))
         .collect(Collectors.toSet());
   }
 

@@ -17,8 +17,7 @@ final class SavedCheck {
     history.served.keySet().forEach(source -> history.saved.putIfAbsent(source, new ArrayList<>()));
     history.saved.replaceAll((source, events) -> withoutRepeats(source, events, violations));
     history.served.forEach(
-        (source, served) ->
-            compare(source, history.saved.getOrDefault(source, List.of()), served, violations));
+        (source, served) -> compare(source, kept(history, source), served, violations));
     history.saved.forEach(
         (source, events) -> {
           // Several streams of one site may share its numbers.
@@ -27,10 +26,20 @@ final class SavedCheck {
                   .filter(other -> other.getKey().site().equals(source.site()))
                   .mapToLong(other -> other.getValue().size())
                   .sum();
-          if (!events.isEmpty() && events.get(events.size() - 1).saved().seq() >= savedAtSite) {
+          if (!events.isEmpty()
+              && history.losses.stream()
+                  .noneMatch(it -> !it.isRemoval() && it.site().equals(source.site()))
+              && events.get(events.size() - 1).saved().seq() >= savedAtSite) {
             report(violations, source, "skips numbers, or saved events that nobody sent");
           }
         });
+  }
+
+  private static List<Saved> kept(History history, Source source) {
+    return history.saved.getOrDefault(source, List.of()).stream()
+        .filter(
+            event -> history.losses.stream().noneMatch(it -> !it.isRemoval() && it.takes(event)))
+        .toList();
   }
 
   private static List<Saved> withoutRepeats(

@@ -37,7 +37,8 @@ final class StatusCheck {
         .filter(fault -> fault.kind() == Fault.Kind.SITE_CUT)
         .filter(cut -> cut.fromMs() + Fault.DEADLINE_MS <= askedMs && answeredMs <= cut.untilMs())
         .map(Fault::site)
-        .filter(site -> covers(history, rule, site, askedMs))
+        .filter(
+            site -> covers(history, rule, site, askedMs) && !history.isRemoved(site, answeredMs))
         .toList();
   }
 

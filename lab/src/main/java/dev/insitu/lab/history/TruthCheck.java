@@ -16,7 +16,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 
 /** Promises 3 and 4: every record in the log is true, is there once, and is revised if need be. */
 final class TruthCheck {
@@ -44,7 +43,6 @@ final class TruthCheck {
           checkExhibits(seen.alert());
           checkUnheard(seen);
           checkPlace(seen.alert(), latestByEnd);
-          checkEarliest(seen.alert(), latestByEnd);
         }
         latestByEnd.put(seen.alert().endMs(), seen);
       }
@@ -57,9 +55,7 @@ final class TruthCheck {
   }
 
   private void checkProbability(Alert alert) {
-    List<Event> basis =
-        Evidence.select(
-            window(alert), it -> isAsOf(alert, it) && !alert.unheard().contains(it.site()));
+    List<Event> basis = basisOf(alert);
     double exact = evidence.reference.probability(basis);
     if (basis.stream().noneMatch(event -> event.time() == alert.endMs() - rule.leadMs())) {
       report(Kind.FALSE_ALERT, alert, "ends at no relevant event that it can have known");
@@ -79,14 +75,41 @@ final class TruthCheck {
     } else if (exact < rule.threshold() - 2 * Rule.TOLERANCE) {
       report(Kind.FALSE_ALERT, alert, "is below the threshold, at " + exact);
     }
-    AlertSummary summary = alert.summary();
-    if (summary != null
-        && (summary.complete()
-            ? summary.eventCount() != basis.size()
-            : summary.eventCount() > basis.size())) {
+    if (!hasCountOf(alert, basis)) {
       report(
-          Kind.FALSE_ALERT, alert, "has %d events, but says %s".formatted(basis.size(), summary));
+          Kind.FALSE_ALERT,
+          alert,
+          "has %d events, but says %s".formatted(basis.size(), alert.summary()));
     }
+  }
+
+  /**
+   * A lost event counts only as of before its loss, and if the coordinators still had it. Under
+   * SETTLE it always does, as leaving it out could make a match.
+   */
+  private List<Event> basisOf(Alert alert) {
+    List<Saved> all =
+        window(alert).stream()
+            .filter(it -> isAsOf(alert, it) && !alert.unheard().contains(it.site()))
+            .toList();
+    List<Event> most =
+        Evidence.select(all, it -> rule.settles() || !evidence.wasLost(it, alert.asOfMs()));
+    List<Event> least =
+        Evidence.select(all, it -> rule.settles() || !evidence.wasLost(it, alert.raisedAtMs()));
+    return least.size() < most.size() && fits(alert, least) ? least : most;
+  }
+
+  private boolean fits(Alert alert, List<Event> basis) {
+    return hasCountOf(alert, basis)
+        && Math.abs(evidence.reference.probability(basis) - alert.probability()) <= ACCURACY;
+  }
+
+  private static boolean hasCountOf(Alert alert, List<Event> basis) {
+    AlertSummary summary = alert.summary();
+    return summary == null
+        || (summary.complete()
+            ? summary.eventCount() == basis.size()
+            : summary.eventCount() <= basis.size());
   }
 
   private void checkExhibits(Alert alert) {
@@ -129,7 +152,7 @@ final class TruthCheck {
     Alert alert = seen.alert();
     long decidedMs = Math.min(alert.raisedAtMs(), seen.atMs());
     for (String site : alert.unheard()) {
-      if (rule.waitsForAllSites() && rule.covers(site)) {
+      if (rule.waitsForAllSites() && rule.covers(site) && !evidence.isRemoved(site, seen.atMs())) {
         report(Kind.FALSE_ALERT, alert, "did not wait for " + site);
       } else if (evidence.faults.stream()
               .noneMatch(it -> it.maySilence(site, decidedMs, seen.atMs()))
@@ -148,6 +171,7 @@ final class TruthCheck {
       shown.stream()
           .map(Exhibit::event)
           .filter(event -> alert.unheard().contains(event.site()))
+          .filter(event -> !evidence.isRemoved(event.site(), alert.raisedAtMs()))
           .filter(
               event ->
                   event.time() <= alert.endMs() && event.time() > alert.endMs() - rule.withinMs())
@@ -161,8 +185,10 @@ final class TruthCheck {
       Seen revised = earlier.get(alert.endMs());
       if (revised == null || !revised.alert().id().equals(alert.id())) {
         report(Kind.REVISION, alert, "revises no alert");
-      } else if (revised.alert().equals(alert)) {
-        report(Kind.REPEATED, alert, "has the same revision twice");
+      } else if (!addsAnEvent(alert, revised.alert())) {
+        report(Kind.REPEATED, alert, "has a revision without an event of a site that was unheard");
+      } else if (alert.asOfMs() < revised.alert().asOfMs()) {
+        report(Kind.REVISION, alert, "has a revision that is as of an earlier time");
       }
       return;
     }
@@ -172,53 +198,11 @@ final class TruthCheck {
     }
   }
 
-  /**
-   * The events that an alert has counted were known. So they must make no earlier hit that the
-   * alert is the first to stand for.
-   */
-  private void checkEarliest(Alert alert, TreeMap<Long, Seen> earlier) {
-    AlertSummary summary = alert.summary();
-    if (alert.revision() || !alert.unheard().isEmpty() || summary == null || !summary.complete()) {
-      return;
-    }
-    Long beforeMs = earlier.lowerKey(alert.endMs());
-    long fromMs =
-        LongStream.of(
-                alert.endMs() - rule.quietMs() + 1,
-                alert.raisedAtMs() - Time.LATEST_MS,
-                beforeMs == null ? Time.MIN_TIME : beforeMs + rule.quietMs())
-            .reduce(evidence.term.fromMs(), Math::max);
-    if (rule.settles()) {
-      // Each window has a verdict of its own, so the one before is held to that.
-      evidence.window(alert.key(), alert.endMs() - 1 - rule.leadMs() / 2).stream()
-          .mapToLong(it -> it.timeMs() + rule.leadMs())
-          .filter(endMs -> fromMs <= endMs && endMs < alert.endMs())
-          .max()
-          .stream()
-          .filter(
-              endMs ->
-                  evidence.asOfMs(evidence.window(alert.key(), endMs), endMs) <= alert.asOfMs())
-          // An earlier alert whose first proposal was lost reaches the log after this one.
-          .filter(
-              endMs ->
-                  evidence.allVersionsByKey.getOrDefault(alert.key(), List.of()).stream()
-                      .map(it -> endMs - it.alert().endMs())
-                      .noneMatch(sinceMs -> sinceMs >= 0 && sinceMs < rule.quietMs()))
-          .filter(endMs -> evidence.settlesAsHit(evidence.window(alert.key(), endMs), endMs))
-          .forEach(
-              endMs ->
-                  report(
-                      Kind.MISSED,
-                      alert,
-                      "was raised in place of the due hit that ends at " + endMs));
-      return;
-    }
-    List<Event> known =
-        Evidence.select(window(alert), it -> isAsOf(alert, it) && it.timeMs() < alert.endMs());
-    long endMs = known.isEmpty() ? Time.MIN_TIME : known.get(known.size() - 1).time();
-    if (endMs >= fromMs && evidence.reference.probability(known) > rule.threshold() + ACCURACY) {
-      report(Kind.MISSED, alert, "was raised in place of the known hit that ends at " + endMs);
-    }
+  /** Whether the revision counts an event of a site that the record before it left out. */
+  private boolean addsAnEvent(Alert revision, Alert before) {
+    return window(revision).stream()
+        .filter(it -> isAsOf(revision, it) && !revision.unheard().contains(it.site()))
+        .anyMatch(it -> before.unheard().contains(it.site()));
   }
 
   /** The last word on a match must not leave out events of sites that are back. */
@@ -229,6 +213,7 @@ final class TruthCheck {
     }
     long allBackMs = firstCalmMs(alert, last.atMs() + Fault.DEADLINE_MS);
     if (allBackMs < Math.min(evidence.endMs, alert.endMs() + Time.LATEST_MS)
+        && allBackMs < evidence.spoiledMs(alert.key(), alert.endMs())
         && !expiredWaiting(alert, allBackMs)) {
       double full =
           evidence.reference.probability(Evidence.select(window(alert), it -> isAsOf(alert, it)));

@@ -28,7 +28,7 @@ public record Violation(Kind kind, String detail, OptionalLong dueMs) {
     REVISION,
     GAP,
     STATUS,
-    /** A simulated site kept more than its ceiling admits. */
+    /** The audit of a simulated node has failed. */
     INVARIANT,
     /** A simulated node threw an exception. */
     CRASH

@@ -19,7 +19,7 @@ final class ExtremeKeys {
   private static final int SUBJECT_OF_COSTLY_KEY = 100_000;
   static final int LABEL = 2;
   private static final int SECONDS = 4;
-  private static final int RISKY = 5;
+  static final int RISKY = 5;
   private static final int MANY_KEYS = 500;
 
   private final SplittableRandom random;

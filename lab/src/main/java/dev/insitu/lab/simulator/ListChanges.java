@@ -206,6 +206,9 @@ final class ListChanges {
       }
       world.sites.forEach(
           (site, members) -> {
+            if (world.removedSites.contains(site)) {
+              return;
+            }
             if (!logged.heldBy(site, list).equals(logged.head(list).getVersion())
                 || members.stream()
                     .anyMatch(

@@ -92,7 +92,7 @@ public final class ModelLog {
     return List.copyOf(entries);
   }
 
-  /** Gives the log an entry before any member has started. */
+  /** Gives the log an entry while all its members are down. */
   public void beginWith(byte[] entry) {
     entries.add(entry);
   }

@@ -4,6 +4,7 @@ import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.cluster.Topology;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
@@ -21,6 +22,12 @@ final class Nemesis {
 
   private static final long MOST_SKEW_MS = 5_000;
 
+  /** Stands for them where a site's name is expected. */
+  static final String COORDINATORS = "";
+
+  private record Planned(String group, long atMs, long lastsMs, LongConsumer harm) {}
+
+  private final List<Planned> planned = new ArrayList<>();
   private final World world;
   private final SplittableRandom random;
   private final History history;
@@ -68,15 +75,30 @@ final class Nemesis {
     repeatsTakeovers = true;
   }
 
+  /** Gives a site or the coordinators this fault in place of a random one, once they are well. */
+  void plan(String group, long atMs, long lastsMs, LongConsumer harm) {
+    planned.add(new Planned(group, atMs, lastsMs, harm));
+    planned.sort(Comparator.comparingLong(Planned::atMs));
+  }
+
+  void cutOff(String site, long spanMs) {
+    sever(0, note(Fault.Kind.SITE_CUT, site, "cut", spanMs), site, teams());
+  }
+
+  private List<String> teams() {
+    return world.topology.teams().stream().map(Topology.Group::name).toList();
+  }
+
   void start() {
     long calmMs = untilMs / random.nextInt(2, 12);
     world.sites.forEach(
         (site, members) ->
-            repeat(calmMs * world.sites.size() / 2, spanMs -> harmSite(site, members, spanMs)));
+            repeat(
+                site, calmMs * world.sites.size() / 2, spanMs -> harmSite(site, members, spanMs)));
     if (repeatsTakeovers) {
       world.timeline.after(random.nextLong(untilMs / 6, untilMs / 3), this::beginLongOutage);
     } else {
-      repeat(calmMs, this::harmCoordinators);
+      repeat(COORDINATORS, calmMs, this::harmCoordinators);
     }
   }
 
@@ -93,7 +115,7 @@ final class Nemesis {
     }
   }
 
-  private void killAnOwner(long spanMs) {
+  void killAnOwner(long spanMs) {
     List<CoordinatorMachine> active = activeCoordinators();
     Machine victim = pick(active.isEmpty() ? world.coordinators : active);
     crash(note(Fault.Kind.COORDINATOR, "", "kill " + victim.name, spanMs), victim);
@@ -108,7 +130,7 @@ final class Nemesis {
     return world.coordinators.stream().filter(machine -> machine.coordinator().isActive()).toList();
   }
 
-  private void repeat(long calmMs, LongConsumer harm) {
+  private void repeat(String group, long calmMs, LongConsumer harm) {
     long startsInMs = RECOVERY_MS + random.nextLong(calmMs);
     long spanMs =
         switch (random.nextInt(6)) {
@@ -118,8 +140,19 @@ final class Nemesis {
         };
     spanMs = Math.min(spanMs, untilMs - world.timeline.nowMs() - startsInMs);
     long lastsMs = spanMs;
+    Runnable again = () -> repeat(group, calmMs, harm);
+    long nowMs = world.timeline.nowMs();
+    for (Planned next : planned) {
+      if (next.group().equals(group) && next.atMs() <= nowMs + startsInMs + lastsMs) {
+        planned.remove(next);
+        world.timeline.after(
+            Math.max(RECOVERY_MS, next.atMs() - nowMs),
+            () -> strike(next.lastsMs(), next.harm(), again));
+        return;
+      }
+    }
     if (lastsMs > 0) {
-      world.timeline.after(startsInMs, () -> strike(lastsMs, harm, () -> repeat(calmMs, harm)));
+      world.timeline.after(startsInMs, () -> strike(lastsMs, harm, again));
     }
   }
 
@@ -146,7 +179,7 @@ final class Nemesis {
       breakLinkOfSite(site, victim, members, spanMs);
       return;
     }
-    List<String> teams = world.topology.teams().stream().map(Topology.Group::name).toList();
+    List<String> teams = teams();
     switch (random.nextInt(8)) {
       case 0, 1 ->
           crash(note(Fault.Kind.SITE_MACHINE, site, "kill " + victim.name, spanMs), victim);
@@ -172,7 +205,7 @@ final class Nemesis {
           sever(atMs, lastsMs, site, teams);
         }
       }
-      default -> sever(0, note(Fault.Kind.SITE_CUT, site, "cut", spanMs), site, teams);
+      default -> cutOff(site, spanMs);
     }
   }
 
@@ -266,13 +299,13 @@ final class Nemesis {
     return world.machines().stream().filter(chosen).map(machine -> machine.name).toList();
   }
 
-  private long note(Fault.Kind kind, String site, String what, long spanMs) {
+  long note(Fault.Kind kind, String site, String what, long spanMs) {
     history.fault(new Fault(kind, site, clock.getAsLong(), clock.getAsLong() + spanMs));
     diary.accept("%s %s: %s for %d ms".formatted(kind, site, what, spanMs));
     return spanMs;
   }
 
-  private void crash(long spanMs, Machine machine) {
+  void crash(long spanMs, Machine machine) {
     machine.kill();
     skew(machine, random);
     world.timeline.after(spanMs, machine::start);

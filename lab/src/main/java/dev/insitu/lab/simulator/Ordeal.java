@@ -17,14 +17,10 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.site.Site;
 import dev.insitu.site.WorkLimits;
-import dev.insitu.site.log.Batch;
-import dev.insitu.site.log.BatchCodec;
-import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.SavedEvent;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.SplittableRandom;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -86,16 +82,22 @@ public final class Ordeal {
    */
   public static final long FIRST_LOST_PROPOSAL_SEED = 990_000_000_000L;
 
+  /**
+   * From this seed on, each run has {@link MixedKeys}, new columns and edits of rules, and most
+   * have {@link Losses}. One in two has SETTLE, one in two loses proposals, and one in sixteen
+   * lasts for over an hour.
+   */
+  public static final long FIRST_MIXED_SEED = 2_000_000_000_000L;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
   /** The calm at the end, in which all must recover. */
   private static final long CALM_MS = 75_000;
 
-  /** The further calm after repeated takeovers, for a whole load in small parts. */
+  /** The further calm for a whole load in small parts. */
   private static final long LAST_LOAD_MS = 150_000;
 
-  private static final long CLIENT_TIMEOUT_MS = 700;
   private static final int PENDING_PAGE = 10;
 
   /** The fingerprint covers every record of the alert log and every byte count. */
@@ -108,6 +110,7 @@ public final class Ordeal {
   private final boolean breaksLinks;
   private final boolean repeatsTakeovers;
   private final boolean losesProposals;
+  private final boolean isMixed;
   private final long spanMs;
   private final Workload workload;
   private final ExtremeKeys extremeKeys;
@@ -120,10 +123,11 @@ public final class Ordeal {
   private final StreamChanges streamChanges;
   private final ListChanges listChanges;
   private final History history;
+  private final Senders senders;
   private final @Nullable MembershipChanges membershipChanges;
 
   private long offsetMs;
-  private long batches;
+
   private long fingerprint;
 
   /**
@@ -137,18 +141,23 @@ public final class Ordeal {
     boolean isWide = isFullRange && forRange.nextInt(3) > 0;
     boolean isFull = isFullRange && (!isWide || forRange.nextBoolean());
     this.breaksLinks = seed / FIRST_BROKEN_LINK_SEED == 1 || isFullRange && forRange.nextBoolean();
-    this.losesProposals = seed >= FIRST_LOST_PROPOSAL_SEED;
-    this.repeatsTakeovers = seed >= FIRST_TAKEOVER_SEED && !losesProposals;
+    this.isMixed = seed >= FIRST_MIXED_SEED;
+    boolean isCostly = seed >= FIRST_LOST_PROPOSAL_SEED;
+    this.losesProposals = isMixed ? seed % 4 >= 2 : isCostly;
+    this.repeatsTakeovers = seed >= FIRST_TAKEOVER_SEED && !isCostly;
     boolean settles =
-        losesProposals
-            ? seed % 2 == 1
-            : repeatsTakeovers ? seed % 8 >= 6 : seed >= FIRST_SETTLE_SEED;
+        isCostly ? seed % 2 == 1 : repeatsTakeovers ? seed % 8 >= 6 : seed >= FIRST_SETTLE_SEED;
     boolean isLong =
-        seed >= FIRST_SETTLE_SEED ? seed % 8 < 2 && !losesProposals : seed >= FIRST_LONG_SEED;
+        seed >= FIRST_SETTLE_SEED
+            ? seed % 8 < 2 && (isMixed || !isCostly)
+            : seed >= FIRST_LONG_SEED;
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
-    this.spanMs = repeatsTakeovers ? random.nextLong(150_000, 240_000) : drawSpanMs(random, isLong);
+    this.spanMs =
+        isMixed
+            ? drawMixedSpanMs(random, seed)
+            : repeatsTakeovers ? random.nextLong(150_000, 240_000) : drawSpanMs(random, isLong);
     List<String> sites = IntStream.range(0, random.nextInt(2, 9)).mapToObj(i -> "s" + i).toList();
     boolean isUsual = seed >= FIRST_LIST_SEED;
     boolean withLists = isUsual && (seed < FIRST_JOIN_SEED || seed % 2 == 1);
@@ -172,7 +181,8 @@ public final class Ordeal {
     this.extremeKeys =
         new ExtremeKeys(
             new SplittableRandom(31 * seed + 17), sites, spanMs, extended, losesProposals);
-    this.ruleEdits = new RuleEdits(new SplittableRandom(37 * seed + 19), sites, workload, extended);
+    this.ruleEdits =
+        new RuleEdits(new SplittableRandom(37 * seed + 19), sites, workload, extended, isMixed);
     this.keyFloods = new KeyFloods(new SplittableRandom(43 * seed + 29), sites, spanMs, extended);
     this.wideEvents = isWide ? new WideEvents(forRange.split(), sites, spanMs, extended) : null;
     this.world =
@@ -182,6 +192,7 @@ public final class Ordeal {
                 keyFloods.rules()
                     + extremeKeys.rules()
                     + ruleEdits.rules()
+                    + (isMixed ? MixedKeys.RULES : "")
                     + (wideEvents == null ? "" : wideEvents.rules())),
             plan,
             true,
@@ -191,8 +202,19 @@ public final class Ordeal {
     // They draw on numbers of their own, so that they change no seed's rules, traffic or faults.
     SplittableRandom forMembers = new SplittableRandom(Long.reverse(seed));
     this.membershipChanges =
-        forMembers.nextInt(4) == 0 ? new MembershipChanges(world, forMembers, this.diary) : null;
+        forMembers.nextInt(4) == 0 && !isMixed
+            ? new MembershipChanges(world, forMembers, this.diary)
+            : null;
     this.history = new History(List.of());
+    this.senders =
+        new Senders(
+            world,
+            random,
+            streamChanges,
+            listChanges,
+            history,
+            this::nowMs,
+            hasDiary ? this.diary : null);
     keyFloods.limit(world, history);
     world.breaches = history::breached;
     world.listener = new ReceivedPushes(world, history, this::nowMs);
@@ -259,22 +281,26 @@ public final class Ordeal {
     if (repeatsTakeovers) {
       nemesis.repeatTakeovers();
     }
+    if (isMixed) {
+      new MixedKeys(world, random.split(), senders, this::nowMs, diary).plan(nemesis, spanMs);
+      new Losses(world, random.split(), nemesis, senders, history, this::nowMs).plan(spanMs);
+    }
     nemesis.start();
     if (losesProposals) {
       LostProposals.start(world, random.split(), history, this::nowMs, spanMs, diary);
     }
-    streamChanges.start(spanMs, workload);
+    streamChanges.start(spanMs, workload, isMixed);
     listChanges.start(spanMs);
     if (membershipChanges != null) {
       membershipChanges.start(spanMs);
     }
     sendCalls();
-    extremeKeys.start(world.timeline, this::nowMs, this::send);
-    keyFloods.start(world.timeline, this::nowMs, this::send);
-    ruleEdits.start(world, spanMs, this::nowMs, this::send, diary);
+    extremeKeys.start(world.timeline, this::nowMs, senders::send);
+    keyFloods.start(world.timeline, this::nowMs, senders::send);
+    ruleEdits.start(world, spanMs, this::nowMs, senders::send, diary);
     laggingRules.start(spanMs);
     if (wideEvents != null) {
-      wideEvents.start(world.timeline, this::nowMs, this::send);
+      wideEvents.start(world.timeline, this::nowMs, senders::send);
     }
     if (fullSites != null) {
       fullSites.start(spanMs);
@@ -283,7 +309,9 @@ public final class Ordeal {
     if (workload.allowsNewRules() && random.nextInt(3) == 0) {
       world.timeline.after(random.nextLong(spanMs), this::addRule);
     }
-    world.timeline.runUntil(spanMs + CALM_MS + (repeatsTakeovers ? LAST_LOAD_MS : 0));
+    boolean loadsSlowly =
+        repeatsTakeovers || isMixed && !world.pieceLimits.equals(PieceLimits.USUAL);
+    world.timeline.runUntil(spanMs + CALM_MS + (loadsSlowly ? LAST_LOAD_MS : 0));
     keyFloods.awaitVerdicts(world);
     awaitLevelLogs();
     listChanges.finish(history);
@@ -299,6 +327,12 @@ public final class Ordeal {
         : random.nextInt(25) == 0
             ? random.nextLong(5_000_000, 9_000_000)
             : random.nextLong(40_000, 240_000);
+  }
+
+  private static long drawMixedSpanMs(SplittableRandom random, long seed) {
+    return seed % 32 == 28 || seed % 32 == 29
+        ? random.nextLong(6_000_000, 7_000_000)
+        : random.nextLong(120_000, 240_000);
   }
 
   private static WorkLimits smallLimits(SplittableRandom random) {
@@ -323,69 +357,18 @@ public final class Ordeal {
   }
 
   private void sendCalls() {
-    List<Event> events = workload.batch(nowMs());
+    List<Event> events = new ArrayList<>(workload.batch(nowMs()));
+    if (isMixed && random.nextInt(8) == 0) {
+      events.addAll(List.copyOf(events));
+    }
     if (!events.isEmpty() && workload.choosesTwins()) {
       List<Event> twins = events.stream().map(RandomJoins::twinOf).toList();
-      Batch batch =
-          new Batch(world.script.streams().get(1), new Batch.Identity(0, ++batches, 0), 0, twins);
-      send(batch, nowMs(), new CompletableFuture<>());
+      senders.send(world.script.streams().get(1), twins);
     } else if (!events.isEmpty()) {
-      send(events);
+      senders.send(events);
     }
     if (world.timeline.nowMs() < spanMs) {
       world.timeline.after(random.nextLong(2 * workload.gapMs + 1), this::sendCalls);
-    }
-  }
-
-  private void send(List<Event> events) {
-    Batch batch = streamChanges.batch(new Batch.Identity(0, ++batches, 0), events);
-    send(batch, nowMs(), new CompletableFuture<>());
-  }
-
-  /** Tries the site's members until one answers. Earlier tries may still get through meanwhile. */
-  private void send(Batch batch, long sinceMs, CompletableFuture<Receipt> answered) {
-    List<SiteMachine> members =
-        Objects.requireNonNull(world.sites.get(batch.events().get(0).site()));
-    SiteMachine member = members.get(random.nextInt(members.size()));
-    if (member.isReady()) {
-      member
-          .save(BatchCodec.encode(batch))
-          .thenAccept(
-              receipt -> {
-                answered.complete(receipt);
-                if (receipt instanceof Receipt.Saved saved) {
-                  record(batch, saved);
-                }
-              });
-    }
-    world.timeline.after(
-        member.isReady() ? CLIENT_TIMEOUT_MS : 50 + (nowMs() - sinceMs) / 20,
-        () -> {
-          if (!answered.isDone()) {
-            send(batch, sinceMs, answered);
-          }
-        });
-  }
-
-  private void record(Batch batch, Receipt.Saved receipt) {
-    List<SavedEvent> saved =
-        IntStream.range(0, receipt.count())
-            .mapToObj(
-                i ->
-                    new SavedEvent(
-                        receipt.firstSeq() + i, receipt.savedAtMs(), batch.events().get(i)))
-            .toList();
-    long ackedMs = nowMs();
-    listChanges.onSaved(batch.events().get(0).site(), receipt);
-    String stream = batch.stream().name();
-    listChanges.tell(
-        () ->
-            history.saved(
-                stream,
-                listChanges.answered(stream, streamChanges.padded(stream, saved)),
-                ackedMs));
-    if (hasDiary) {
-      saved.forEach(event -> diary.accept("saved " + event));
     }
   }
 

@@ -6,11 +6,10 @@ import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.reference.PartlyKnown;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.probability.PartialTest;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -59,14 +58,12 @@ final class ReceivedPushes implements World.Listener {
   }
 
   private Predicate<Rule> doubters(Rule ofLane, String site, Statement.Push push) {
+    PartlyKnown sent =
+        new PartlyKnown(new Event(push.timeMs(), site, push.values()), push.columns().columns());
     return rule ->
         rule.stream().name().equals(ofLane.stream().name())
             && !push.columns().covers(columnsOf(rule))
-            && new PartialTest(rule, Relevance.predicatesOf(rule.body()).toList())
-                .mayPass(
-                    new Event(push.timeMs(), site, push.values()),
-                    push.columns().columns(),
-                    WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE));
+            && Relevance.predicatesOf(rule.body()).anyMatch(sent::maySatisfy);
   }
 
   private synchronized Projection columnsOf(Rule rule) {

@@ -16,10 +16,10 @@ import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
- * An operator who replaces, deletes and brings back the rules of an {@link Ordeal}, in one run of
- * four. One rule is too costly for a shard's turn. After each change of it, late batches arrive
- * whose windows end on both sides of the change. Some versions are refused or withdrawn while they
- * prepare.
+ * An operator who replaces, deletes and brings back the rules of an {@link Ordeal}, always or in
+ * one run of four. One rule is too costly for a shard's turn. After each change of it, late batches
+ * arrive whose windows end on both sides of the change. Some versions are refused or withdrawn
+ * while they prepare.
  */
 final class RuleEdits {
   private static final String COSTLY = "edited";
@@ -38,10 +38,15 @@ final class RuleEdits {
 
   private int subjects = FIRST_SUBJECT;
 
-  RuleEdits(SplittableRandom random, List<String> sites, Workload workload, boolean extended) {
+  RuleEdits(
+      SplittableRandom random,
+      List<String> sites,
+      Workload workload,
+      boolean extended,
+      boolean always) {
     this.random = random;
     this.sites = sites;
-    this.enabled = random.nextInt(4) == 0;
+    this.enabled = always || random.nextInt(4) == 0;
     this.source = RandomRules.of(random, sites, workload.withinMs, extended);
     this.allowsNewRules = workload.allowsNewRules();
   }

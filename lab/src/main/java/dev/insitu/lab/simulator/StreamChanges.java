@@ -42,9 +42,11 @@ final class StreamChanges {
     this.first = world.script.streams().get(0);
   }
 
-  /** In half of all runs, makes about a dozen attempts at a change within this span. */
-  void start(long spanMs, Workload workload) {
-    if (random.nextBoolean()) {
+  /**
+   * Always, or else in half of all runs, makes about a dozen attempts at a change within this span.
+   */
+  void start(long spanMs, Workload workload, boolean always) {
+    if (always || random.nextBoolean()) {
       RandomRules rules =
           new RandomRules(random, List.copyOf(world.sites.keySet()), workload.withinMs, true);
       String rule =

@@ -17,6 +17,8 @@ import dev.insitu.rules.Value;
 import dev.insitu.site.store.SavedEvent;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each history starts with a match of probability 0.81 that is complete at 10,010. */
 class CheckerTest {
@@ -245,13 +247,13 @@ class CheckerTest {
   void holdsAnAlertToExactlyItsAsOf() {
     history.saved("calls", List.of(new SavedEvent(0, 10_500, call("s2", 9_500))), 10_510);
     publish(alert, 10_700);
-    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT, Kind.MISSED);
   }
 
   @Test
   void findsAnAlertForAWindowThatNoEventEnds() {
     publish(alert(false, 10_001, 0.81, 10_500), 10_700);
-    assertThat(broken()).containsExactly(Kind.FALSE_ALERT);
+    assertThat(broken()).containsExactly(Kind.FALSE_ALERT, Kind.MISSED);
   }
 
   @Test
@@ -318,7 +320,7 @@ class CheckerTest {
     fault(Fault.Kind.COORDINATORS_DOWN, "", 16_000, 17_000);
     publish(new Command.Gap("s1", 10_001, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
     publish(new Command.Gap("s2", 0, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
-    assertThat(broken()).containsExactly(Kind.REVISION);
+    assertThat(broken()).containsExactly(Kind.GAP, Kind.REVISION);
   }
 
   @Test
@@ -356,6 +358,54 @@ class CheckerTest {
     fault(Fault.Kind.SITE_CUT, "s0", 11_000, 20_000);
     publish(alert(false, 10_000, 0.81, 10_500, "s0"), 12_000);
     assertThat(broken()).contains(Kind.UNHEARD);
+  }
+
+  @Test
+  void findsARevisionThatAddsNoEvent() {
+    alertWithoutACutSitesEvent();
+    publish(alert(true, 10_000, 0.972, 21_000), 21_200);
+    publish(alert(true, 10_000, 0.972, 22_000), 22_200);
+    assertThat(broken()).containsExactly(Kind.REPEATED);
+  }
+
+  @Test
+  void findsAnIncompleteAlertInPlaceOfAnEarlierHitOutsideItsWindow() {
+    history.saved("calls", List.of(new SavedEvent(0, 10_100, call("s2", 69_500))), 10_110);
+    publish(alertOnTheSecondEvent(69_500), 10_700);
+    assertThat(broken()).containsExactly(Kind.MISSED);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"s0, 0", "s3, 1"})
+  void letsAnAlertPassOverAnEarlierHitOnlyIfThatIsPending(String cut, int missed) {
+    fault(Fault.Kind.SITE_CUT, cut, 9_500, 20_000);
+    history.saved("calls", List.of(new SavedEvent(0, 10_100, call("s2", 69_500))), 10_110);
+    publish(alertOnTheSecondEvent(69_500).withUnheard(List.of(cut)), 10_700);
+    assertThat(broken()).hasSize(missed).isSubsetOf(Kind.MISSED);
+  }
+
+  private Alert alertOnTheSecondEvent(long endMs) {
+    return alert(false, endMs, 0.81, 10_500)
+        .withEvidence(List.of(new Exhibit(second.seq(), second.event())));
+  }
+
+  @Test
+  void takesNoGapForAnOutageThatWasOverBeforeItsWindowsExpired() {
+    publish(alert, 10_700);
+    fault(Fault.Kind.SITE_CUT, "s2", 20_000, 30_000);
+    publish(new Command.Gap("s2", 0, 60_000, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.GAP);
+  }
+
+  @Test
+  void takesNoGapThatIsFarWiderThanItsOutage() {
+    publish(alert, 10_700);
+    fault(Fault.Kind.SITE_CUT, "s2", 2 * HOUR_MS - 600_000, 2 * HOUR_MS);
+    publish(new Command.Gap("s2", HOUR_MS - 900_000, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).isEmpty();
+
+    publish(new Command.Gap("s2", HOUR_MS / 2, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.GAP);
   }
 
   @Test
@@ -414,7 +464,7 @@ class CheckerTest {
     publish(alert(false, 60_000, 0.972, 60_500), 60_700);
     fault(Fault.Kind.SITE_CUT, "s0", 100_000, 2 * HOUR_MS);
     publish(new Command.Gap("s0", 0, HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
-    assertThat(broken()).containsExactly(Kind.LATE);
+    assertThat(broken()).containsExactly(Kind.MISSED, Kind.LATE);
   }
 
   @Test

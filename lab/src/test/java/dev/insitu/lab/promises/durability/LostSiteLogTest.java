@@ -6,6 +6,7 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
@@ -14,6 +15,7 @@ import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.SavedEvent;
 import dev.insitu.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -98,6 +100,36 @@ class LostSiteLogTest {
         .filteredOn(alert -> !alert.revision())
         .extracting(Command.Alert::key)
         .containsExactly("+other", "+new");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The list is empty until the reopened lanes have been rescanned.",
+      withExceptions = KnownBug.class)
+  void aWindowThatWaitsForAnotherSiteStaysListedThroughALoss() {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;"));
+    stage.cut("s1");
+    stage.call("s0", 2, 0.9);
+    stage.pass(5_000);
+    assertThat(stage.pending(stage.active(), 10)).hasSize(1);
+
+    stage.world.sites.get("s2").forEach(Machine::kill);
+    member().log.forceRestore(member().log.length());
+    stage.world.sites.get("s2").forEach(Machine::start);
+    List<Integer> sizes = new ArrayList<>();
+    for (int asked = 0; asked < 100; asked++) {
+      var unused =
+          stage
+              .active()
+              .coordinator()
+              .pending("", PendingWindow.Cursor.START, 10, stage.active().nowMs())
+              .thenAccept(page -> sizes.add(page.size()));
+      stage.pass(100);
+    }
+
+    assertThat(stage.gaps()).extracting(Command.Gap::site).containsExactly("s2");
+    assertThat(sizes).endsWith(1);
+    KnownBug.breaks(() -> assertThat(sizes).containsOnly(1));
   }
 
   /** What the coordinators still know when the site returns. */

@@ -134,6 +134,12 @@ class OrdealTest {
     assertAtWorstLate(Ordeal.FIRST_LOST_PROPOSAL_SEED + offset, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {2, 3, 8})
+  void everyAnswerIsRightWhileFeaturesAndLossesMix(long offset) {
+    assertAtWorstLate(Ordeal.FIRST_MIXED_SEED + offset, false);
+  }
+
   @Test
   void noSiteIsNamedAfterItsFault() {
     assertAtWorstLate(40_610_000_263L, false);

@@ -1,0 +1,99 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.lab.history.Evidence.Seen;
+import dev.insitu.lab.history.History.Saved;
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.reference.SlidingWindow;
+import dev.insitu.rules.Rule;
+import java.util.List;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
+
+/**
+ * Under QUIET, the alert is for the earliest hit that no other stands for, and that is not pending.
+ * A hit counts if it is one as of the alert, whichever events the coordinators had fetched.
+ */
+final class EarliestCheck {
+  private final Evidence evidence;
+  private final HeldCheck held;
+  private final Rule rule;
+
+  EarliestCheck(History history, Evidence evidence) {
+    this.evidence = evidence;
+    this.held = new HeldCheck(history, evidence);
+    this.rule = evidence.rule;
+  }
+
+  void run(List<Violation> violations) {
+    evidence.recordsByKey.forEach(
+        (key, records) -> {
+          // An alert whose first proposal was lost can reach the log after a later one.
+          TreeSet<Long> alerted =
+              evidence.allVersionsByKey.getOrDefault(key, List.of()).stream()
+                  .map(seen -> seen.alert().endMs())
+                  .collect(Collectors.toCollection(TreeSet::new));
+          records.stream()
+              .map(Seen::alert)
+              .filter(alert -> !alert.revision())
+              .forEach(alert -> check(alert, firstUncoveredMs(alert, alerted), violations));
+        });
+  }
+
+  /** The first end that the alert stands for, and no earlier alert does. */
+  private long firstUncoveredMs(Command.Alert alert, TreeSet<Long> alerted) {
+    Long beforeMs = alerted.lower(alert.endMs());
+    return LongStream.of(
+            alert.endMs() - rule.quietMs() + 1,
+            alert.raisedAtMs() - Time.LATEST_MS,
+            beforeMs == null ? Time.MIN_TIME : beforeMs + rule.quietMs())
+        .reduce(evidence.term.fromMs(), Math::max);
+  }
+
+  private void check(Command.Alert alert, long fromMs, List<Violation> violations) {
+    if (fromMs >= alert.endMs()) {
+      return;
+    }
+    List<Saved> known =
+        evidence.between(alert.key(), rule.firstMs(fromMs), alert.endMs()).stream()
+            .filter(it -> it.saved().savedAtMs() <= alert.asOfMs())
+            .filter(it -> !alert.unheard().contains(it.site()))
+            .toList();
+    long[] endsMs =
+        known.stream()
+            .filter(it -> evidence.reference.makesWindow(it.saved().event()))
+            .mapToLong(it -> it.timeMs() + rule.leadMs())
+            .filter(endMs -> fromMs <= endMs && endMs < alert.endMs())
+            .distinct()
+            .toArray();
+    SlidingWindow sliding = new SlidingWindow(evidence.reference);
+    int next = 0;
+    for (long endMs : endsMs) {
+      for (; next < known.size() && known.get(next).timeMs() <= rule.lastMs(endMs); next++) {
+        sliding.add(known.get(next).saved().seq(), known.get(next).saved().event());
+      }
+      sliding.endAt(rule.lastMs(endMs));
+      if ((rule.settles() ? hasSettledAsHit(alert, endMs) : sliding.isHit())
+          && alert.raisedAtMs() < evidence.spoiledMs(alert.key(), endMs)
+          && !mayBePending(alert, endMs)) {
+        String detail = "%s was raised in place of the hit that ends at %d";
+        violations.add(new Violation(Kind.MISSED, detail.formatted(alert.id(), endMs)));
+        return;
+      }
+    }
+  }
+
+  private boolean hasSettledAsHit(Command.Alert alert, long endMs) {
+    List<Saved> window = evidence.window(alert.key(), endMs);
+    return evidence.asOfMs(window, endMs) <= alert.asOfMs() && evidence.settlesAsHit(window, endMs);
+  }
+
+  private boolean mayBePending(Command.Alert alert, long endMs) {
+    return evidence.window(alert.key(), endMs).stream()
+            .anyMatch(it -> alert.unheard().contains(it.site()))
+        || alert.unheard().stream()
+            .anyMatch(site -> held.hadSentUnreadable(site, alert.key(), endMs, alert.raisedAtMs()));
+  }
+}

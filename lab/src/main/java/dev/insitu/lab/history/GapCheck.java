@@ -1,0 +1,125 @@
+package dev.insitu.lab.history;
+
+import dev.insitu.lab.history.History.Sighting;
+import dev.insitu.lab.history.History.Term;
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Rule;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * A gap stands only for windows that have expired in an outage or a lag, or for a loss. Each loss
+ * has one.
+ */
+final class GapCheck {
+  /** Sites tell the age of their events in minutes, and a gap's bounds are whole minutes too. */
+  private static final long ROUNDING_MS = 180_000;
+
+  private final History history;
+
+  GapCheck(History history) {
+    this.history = history;
+  }
+
+  void check(Command.Gap gap, long seenMs, List<Violation> violations) {
+    if (!hasCause(gap, seenMs)
+        && !tellsOfARestore(gap)
+        && history.losses.stream().noneMatch(it -> it.isToldBy(gap))) {
+      violations.add(
+          new Violation(Kind.GAP, gap + " has windows that expired in no outage or lag"));
+    }
+  }
+
+  void checkLossesAreTold(List<Sighting> log, List<Violation> violations) {
+    List<Command.Published> records = log.stream().map(Sighting::record).toList();
+    for (Loss loss : history.losses) {
+      if (records.stream().noneMatch(it -> it instanceof Command.Gap gap && loss.isToldBy(gap))) {
+        violations.add(new Violation(Kind.GAP, loss + " has no gap record"));
+      }
+    }
+    if (!history.restores.isEmpty() && records.stream().noneMatch(this::tellsOfARestore)) {
+      violations.add(new Violation(Kind.GAP, history.restores + " has no gap record"));
+    }
+  }
+
+  boolean tellsOfARestore(Command.Published record) {
+    return record instanceof Command.Gap gap
+        && gap.site().equals(Command.Gap.ALL_SITES)
+        && gap.rule().isEmpty()
+        && history.restores.stream()
+            .anyMatch(it -> gap.fromMs() <= it.atMs() && it.atMs() <= gap.untilMs());
+  }
+
+  private boolean hasCause(Command.Gap gap, long seenMs) {
+    if (gap.untilMs() + Time.LATEST_MS > seenMs) {
+      return false;
+    } else if (!gap.rule().isEmpty()) {
+      return Lags.explainRuleGap(history, gap);
+    }
+    return (hadOutage(gap, seenMs) || Lags.explainSiteGap(history, gap, seenMs))
+        && wasHinderedThroughout(gap);
+  }
+
+  /** Whether the site, or all coordinators, were away while the gap's windows expired. */
+  private boolean hadOutage(Command.Gap gap, long seenMs) {
+    return history.faults.stream()
+        .filter(GapCheck::isOutage)
+        .filter(it -> it.delaysEverything() || it.site().equals(gap.site()))
+        .anyMatch(it -> it.showsBetween(gap.fromMs() + Time.LATEST_MS, seenMs));
+  }
+
+  /** A window that has waited for one site may go on to wait for another, or for a lagging rule. */
+  private boolean wasHinderedThroughout(Command.Gap gap) {
+    List<Fault> hindrances =
+        Stream.concat(
+                history.faults.stream().filter(GapCheck::isOutage),
+                history.terms.stream().flatMap(term -> Lags.of(history, term).stream()))
+            .sorted(Comparator.comparingLong(Fault::fromMs))
+            .toList();
+    long reachedMs = gap.fromMs() + Time.EVALUATED_MS + ROUNDING_MS;
+    for (Fault hindrance : hindrances) {
+      if (hindrance.fromMs() <= reachedMs) {
+        reachedMs = Math.max(reachedMs, hindrance.recoveredMs() + ROUNDING_MS);
+      }
+    }
+    return reachedMs >= gap.untilMs() + Time.LATEST_MS;
+  }
+
+  private static boolean isOutage(Fault fault) {
+    return fault.delaysItsSite() || fault.kind() == Fault.Kind.COORDINATORS_DOWN;
+  }
+
+  /**
+   * A rule that waits for all sites gets a gap for the windows that expired while one was away. It
+   * excuses nothing here, so that site's own gap is still demanded.
+   */
+  boolean repeatsASitesGap(Sighting sighting) {
+    return sighting.record() instanceof Command.Gap gap
+        && gap.site().equals(Command.Gap.ALL_SITES)
+        && gap.untilMs() + Time.LATEST_MS <= sighting.seenAtMs()
+        && !Lags.explainRuleGap(history, gap)
+        && history.terms.stream()
+            .filter(term -> term.fromMs() <= gap.untilMs() && gap.fromMs() <= term.untilMs())
+            .map(Term::rule)
+            .filter(rule -> rule.name().equals(gap.rule()) && rule.waitsForAllSites())
+            .anyMatch(rule -> waitedForASite(rule, gap, sighting.seenAtMs()));
+  }
+
+  private boolean waitedForASite(Rule rule, Command.Gap gap, long seenMs) {
+    Stream<String> sites =
+        Stream.concat(
+            history.faults.stream().filter(Fault::delaysItsSite).map(Fault::site),
+            history.sightings.stream()
+                .map(Sighting::record)
+                .filter(Command.Gap.class::isInstance)
+                .map(other -> ((Command.Gap) other).site())
+                .filter(site -> !site.equals(Command.Gap.ALL_SITES)));
+    return sites
+        .filter(rule::covers)
+        .map(site -> new Command.Gap(site, gap.fromMs(), gap.untilMs(), gap.raisedAtMs()))
+        .anyMatch(ofSite -> hasCause(ofSite, seenMs));
+  }
+}
