@@ -32,3 +32,6 @@ For up to a minute after a stall, a real failure is noticed up to 400 ms later. 
 ## What is left
 A first stall of over 300 to 400 ms, with no shorter one in the minute before, still moves the role (`StallTest.soDoesOneWhoseVeryFirstStallIsLong`, which is expected to fail).
 No timeout can mend that. Until it ends, such a stall is the same as a pause that lasts, whose alert takes 1,753 ms in `SlackTest`. To sit out 600 ms would add 300.
+
+On crowded cores, 5 MB of one key's wide events still moved the role, in two runs. In the one that we traced, the log's leader lost its lease, and then took its own link for broken, since the others said for another second that they heard a leader.
+We suspect that large entries hold up the heartbeats behind them. Such a leader now stands again without any slack. We have not shown that this is enough, and no test has the case.

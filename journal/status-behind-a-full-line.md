@@ -8,4 +8,4 @@
 
 **Test.** `WideKeyStatusTest`.
 
-**What is left.** Keys that the site has not spoken of still get 503 meanwhile, just as [their alerts wait](starved-sites.md#what-is-left).
+**What is left.** On crowded cores the tester's case still gets 503, [after a takeover](busy-coordinator-loses-its-role.md#what-is-left). Keys that the site has not spoken of still get 503 meanwhile, just as [their alerts wait](starved-sites.md#what-is-left).

@@ -104,7 +104,7 @@ public final class ElectionMonitor {
     if (current == Role.LEADER) {
       heardLeader(settings.self(), store.term());
     }
-    long extraMs = patience.extraMs();
+    long extraMs = hasSteppedDown() ? 0 : patience.extraMs();
     // Questions are more work for busy members, but the answers must be in before a timeout.
     long suspectAfterMs =
         settings.profile().suspectAfterMs + Math.min(extraMs, ELECTION_TIMEOUT_MS / 3);
@@ -142,6 +142,11 @@ public final class ElectionMonitor {
       voted();
     }
     return OptionalLong.of(Math.max(term, store.term()));
+  }
+
+  /** Whether the silence is this member's own, so that there is nobody to wait for. */
+  private boolean hasSteppedDown() {
+    return contact.equals(new Contact(settings.self(), store.term(), quietSinceMs));
   }
 
   /** Whether a site's leader is known, and can't come under suspicion before a calm tick. */
