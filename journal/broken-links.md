@@ -74,4 +74,5 @@ Before the last two changes, 5 of those 85 seeds had late alerts, of up to 2.5 s
 
 - If only the way from the log's leader to the lead breaks, every other node sees nothing wrong, and the lead needs 1.2 s (40052000122, 40052000125).
   Standbys could depose any lead that can't commit for a round trip. That would gain 250 ms, but a slow election would then cost the whole team its shards. We did not build it.
+  Or the lead could send its entries again by way of the third voter, once the leader has been silent for 750 ms. That needs a new call, and would repeat entries in every slow election. It is not built either.
 - A needless try shortly before delays a site leader's handover by 400 ms (40052000113).
