@@ -10,5 +10,7 @@ If a rule's tables could outgrow the heap, a client's evaluation gets only as mu
 **Cost.** A live verdict with a large table can wait for one evaluation of a backtest, which is up to 10 s.
 
 **What is left.** Live work whose table alone exceeds the heap still runs. The tables' size is only estimated, and far too high for most windows, so a cap would withhold alerts that fit.
+A live sum of over 16,700,000 on 60 events alerted with heaps of 256 MB, and killed two of three coordinators with 128 MB. To give that alert the table would have to lie on disk.
+`TableMemoryTest.liveWorkWhoseTableExceedsTheHeapDoesNotGetIt` is expected to fail.
 
 **Tests.** `TableMemoryTest`, and `BacktestTest.aKeyIsSkippedIfItsTablesGetNoRoom`.

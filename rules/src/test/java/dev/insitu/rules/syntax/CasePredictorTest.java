@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.syntax.grammar.RulesLexer;
 import dev.insitu.rules.syntax.grammar.RulesParser;
+import dev.insitu.testing.KnownBug;
 import java.util.BitSet;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -17,6 +18,7 @@ import org.antlr.v4.runtime.dfa.DFA;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CasePredictorTest {
   private static final List<String> LEAVES =
@@ -43,6 +45,14 @@ class CasePredictorTest {
   void aNestIsNotSearchedAtEachLevel(String opening, String closing) {
     assertThat(searches((opening + " ").repeat(20) + "x" + (" " + closing).repeat(20)))
         .isLessThanOrEqualTo(2);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void norIsOneThatReadsAColumnNamedCase() {
+    int searches = searches("CASE WHEN b THEN ".repeat(20) + "CASE" + " END".repeat(20));
+
+    KnownBug.breaks(() -> assertThat(searches).isLessThanOrEqualTo(2));
   }
 
   @Test

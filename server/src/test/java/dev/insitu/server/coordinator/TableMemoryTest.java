@@ -4,12 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.testing.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients' evaluations and live work share one allowance for their tables. */
 @Timeout(60)
@@ -88,6 +90,20 @@ class TableMemoryTest {
     assertThat(wasDone).isTrue();
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void liveWorkWhoseTableExceedsTheHeapDoesNotGetIt() {
+    CompletableFuture<Void> tooLarge = new CompletableFuture<>();
+    CompletableFuture<Void> next = new CompletableFuture<>();
+
+    // The room is a quarter of the heap, and a level of this pool has one thread.
+    startLiveWork(8 * ROOM_BYTES, () -> tooLarge.complete(null));
+    startLiveWork(() -> next.complete(null));
+    next.join();
+
+    KnownBug.breaks(() -> assertThat(tooLarge).isNotDone());
+  }
+
   private long granted(long tableBytes) {
     return withoutWaiting(tableBytes, units -> units);
   }
@@ -97,13 +113,17 @@ class TableMemoryTest {
   }
 
   private void startLiveWork(Runnable work) {
+    startLiveWork(LARGE_BYTES, work);
+  }
+
+  private void startLiveWork(long tableBytes, Runnable work) {
     pool.executeCostly(
         1,
         "rule",
         new Workers.CostlyTask() {
           @Override
           public long mostBytes() {
-            return LARGE_BYTES;
+            return tableBytes;
           }
 
           @Override
