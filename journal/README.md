@@ -289,7 +289,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An expired HTTPS certificate replaced a good one](expired-https-certificate.md)
 - [One expired token locked out all sign-ins](expired-token-locks-out-others.md)
 - [A paused coordinator undid later changes of lists and tokens](held-up-change-of-a-list-or-token.md)
-- [A repeated deletion told of another one](repeat-told-another-deletion.md)
+- [The repeat of a stream's put was refused](repeated-put-of-a-stream.md)
 - [A renewal without an ID token ended a sign-in](renewal-without-an-id-token.md)
 - [A revoked token worked for a moment after a start](revoked-token-after-a-start.md)
 - [The filter of the logs missed e-mail addresses](mail-addresses-in-logs.md)

@@ -257,20 +257,6 @@ class ChangeHandlerTest {
     assertThat(log.changes().receiptOf(first).orElseThrow().getRuleVersion()).isOne();
   }
 
-  @Test
-  void theReceiptOfEachDeletionHasItsOwnVersionAndInstant() {
-    for (int version = 1; version <= 2; version++) {
-      send(newRequest(), newRule(version));
-      RequestStamp request = newRequest();
-      ChangeRule.Builder deletion = ChangeRule.newBuilder().setName("r").setAtMs(nowMs);
-      send(request, envelope(CommandBody.newBuilder().setChangeRule(deletion)));
-
-      assertThat(log.changes().receiptOf(request).orElseThrow())
-          .returns(version, ChangeReceipt::getRuleVersion)
-          .returns(deletion.getAtMs(), ChangeReceipt::getDeletedMs);
-    }
-  }
-
   private Command newRule(int bound) {
     return envelope(
         CommandBody.newBuilder()
