@@ -40,7 +40,6 @@ public final class Rulebook {
   private final LaneTable lanes = new LaneTable();
 
   private final RuleTable rules;
-  private final VersionChanges versions;
 
   private Plan plan = Plan.ADAPTIVE;
   private Message.Catalog catalog = Message.Catalog.NONE;
@@ -59,7 +58,6 @@ public final class Rulebook {
     history = new RuleHistory(store);
     rules =
         new RuleTable(history, lanes, this::parse, () -> plan, this::level, this::sureFoundedMs);
-    versions = new VersionChanges(rules, history, this::parse, this::publish);
     StoredRulebook.read(store, history).ifPresent(this::restore);
   }
 
@@ -130,7 +128,7 @@ public final class Rulebook {
   }
 
   public VersionChanges versions() {
-    return versions;
+    return new VersionChanges(rules, history, this::parse, this::publish);
   }
 
   public RuleSet ruleSet() {

@@ -27,9 +27,6 @@ public final class VersionChanges {
   /** Makes a new catalog, which was changed at this instant. */
   private final LongConsumer publisher;
 
-  /** The history can't tell it until its batch is written, and a receipt is in the same batch. */
-  private Optional<RuleSet.Deleted> latestDeletion = Optional.empty();
-
   VersionChanges(
       RuleTable rules,
       RuleHistory history,
@@ -114,8 +111,9 @@ public final class VersionChanges {
   /** Notes the version that this change has just put or deleted. */
   void noteResult(ChangeRule change, ChangeReceipt.Builder receipt) {
     if (change.getText().isEmpty()) {
-      latestDeletion.ifPresent(
-          it -> receipt.setRuleVersion(it.version()).setDeletedMs(it.fromMs()));
+      history
+          .lastDeleted(change.getName())
+          .ifPresent(it -> receipt.setRuleVersion(it.version()).setDeletedMs(it.fromMs()));
     } else {
       rules.named(change.getName()).newest().ifPresent(it -> receipt.setRuleVersion(it.version()));
     }
@@ -204,8 +202,7 @@ public final class VersionChanges {
               ? Math.max(delete.fromMs(), history.of(delete.name()).changedMs())
               : history.changeInTurn(delete.name(), delete.fromMs(), delete.fromMs());
       int version = Objects.requireNonNullElse(rule.current(), rule.candidate()).version();
-      latestDeletion = Optional.of(new RuleSet.Deleted(version, fromMs));
-      history.noteDeleted(delete.name(), latestDeletion.get());
+      history.noteDeleted(delete.name(), new RuleSet.Deleted(version, fromMs));
       rules.remove(delete.name(), fromMs);
       publisher.accept(fromMs);
     }
