@@ -112,6 +112,27 @@ public final class DueWindows {
         .reduce(Time.MAX_TIME, Math::min);
   }
 
+  /**
+   * Whether an earlier form of the rule, which lags, has yet to judge a window of the key that was
+   * due by this beat, and whose alert could stand for a window of the later form.
+   */
+  public boolean holdsUp(String key, LaneRule later, long beat) {
+    for (Map.Entry<Integer, Queue> entry : byRule.entrySet()) {
+      Waiting waiting = entry.getValue().byKey.get(key);
+      LaneRule earlier = lane.lane().member(entry.getKey());
+      if (waiting != null
+          && earlier != null
+          && earlier.untilMs() <= later.fromMs()
+          && earlier.rule().name().equals(later.rule().name())
+          && waiting.due().beat() <= beat
+          && later.fromMs() - waiting.due().ends().lastMs()
+              < Math.max(earlier.rule().quietMs(), later.rule().quietMs())) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Opens the keys whose beat has come. Call it when a watermark may have moved. */
   public void openDue() {
     if (isEmpty()) {

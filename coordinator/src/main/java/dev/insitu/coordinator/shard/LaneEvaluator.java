@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.settle.DueWindows;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.gaps.DeletedRuleGaps;
@@ -456,8 +457,17 @@ public final class LaneEvaluator {
     return rules.input(key, member, ends, false);
   }
 
+  /** Whether an earlier version has undecided windows of the key beside those of this open key. */
   boolean isHeldUpElsewhere(OpenKey key, LaneRule member) {
-    return lanes.stream().anyMatch(other -> other != this && other.holdsUp(key.state.key, member));
+    for (LaneEvaluator lane : lanes) {
+      DueWindows due = lane.state.due();
+      if ((lane != this && lane.holdsUp(key.state.key, member))
+          || (!due.isEmpty()
+              && due.holdsUp(key.state.key, member, state.context().forRule(member).asOfBeat()))) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Whether a window that was listed has neither expired nor got an alert that stands for it. */

@@ -1,5 +1,7 @@
 package dev.insitu.lab.promises.exactness;
 
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -22,6 +24,10 @@ class EarliestHitTest {
       CREATE RULE patient ON calls PARTITION BY caller WITHIN 2 MINUTES
       WHERE premium HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.8
       QUIET 1 HOUR WAIT FOR ALL SITES;""";
+  private static final String SETTLING =
+      """
+      CREATE RULE pair ON calls %s PARTITION BY caller WITHIN 5 SECONDS
+      HAVING COUNT(*) = 2 SETTLE %d SECONDS QUIET 1 HOUR;""";
   private static final WorkLimits SHORT_STEPS =
       new WorkLimits(Integer.MAX_VALUE, Integer.MAX_VALUE, 20_000, Long.MAX_VALUE);
 
@@ -38,9 +44,7 @@ class EarliestHitTest {
             });
     stage.cut("s2");
     stage.pass(3_000);
-    Command put = new Command.PutRule(RULE.formatted(3), stage.active().nowMs());
-    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
-    stage.pass(10_000);
+    put(stage, RULE.formatted(3));
     long firstMs = stage.active().nowMs();
     stage.call("s2", 3, 0.95, firstMs);
     stage.pass(3_000);
@@ -58,6 +62,47 @@ class EarliestHitTest {
     keepAsking(stage, new Request.Tally(0, 0, 0), 8_000);
 
     assertThat(stage.alerts()).extracting(Command.Alert::endMs).containsExactly(firstMs);
+  }
+
+  /** The second version has a lane of its own if it names its sites. */
+  @CartesianTest
+  void whileAReplacedVersionWithSettleLags(
+      @CartesianTest.Values(strings = {"", "AT SITES (s0, s1)"}) String sites,
+      @CartesianTest.Values(booleans = {false, true}) boolean takeover) {
+    Stage stage = new Stage(STREAM + SETTLING.formatted("", 20));
+    stage.pass(5_000);
+    long firstMs = stage.active().nowMs();
+    stage.call("s0", 2, 1, firstMs);
+    put(stage, SETTLING.formatted(sites, 2));
+    stage.pauseRule("s2", 0, 1_000);
+    stage.save("s2", List.of("other"), 1, firstMs);
+    stage.pauseRule("s2", 0, 12_000);
+    stage.call("s0", 2, 1);
+    if (takeover) {
+      stage.active().kill();
+    }
+    stage.pauseRule("s2", 0, 8_000);
+    stage.pass(60_000);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::endMs).containsExactly(firstMs);
+  }
+
+  @Test
+  void butNoAlertWaitsForAWindowThatIsNotDue() {
+    Stage stage = new Stage(STREAM + SETTLING.formatted("", 600));
+    stage.pass(5_000);
+    stage.call("s0", 2, 1);
+    put(stage, SETTLING.formatted("", 2));
+    stage.call("s0", 2, 1);
+    stage.pass(4_000);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::version).containsExactly(2);
+  }
+
+  private static void put(Stage stage, String rule) {
+    Command put = new Command.PutRule(rule, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(10_000);
   }
 
   private static void keepAsking(Stage stage, Request request, int spanMs) {
