@@ -23,7 +23,7 @@ that reads the alert log as 0.1.0 documented it must notice nothing: no new kind
 
 `RecordLog.append` does the routing, so no writer of alerts or gaps can forget it. Search, counts, long polls and event streams came with the class.
 
-Shadows get no revisions. Owners follow the unrevised alerts by their offsets in the one log, and a second cursor in every shard was not worth it.
+Shadows at first [got no revisions](shadows-alert-was-never-revised.md).
 
 ## Promotion
 

@@ -160,7 +160,10 @@ public final class AlertHandler implements StateHandler {
         : addIfNew(batch, alert)) {
       Command.Alert record = alert.withSeats(Command.Alert.ANY_SEATS);
       if (Shadow.isShadow(alert.rule())) {
-        // It is never revised, and no verdict rests on its evidence.
+        if (isOfLevel12() && !record.unheard().isEmpty()) {
+          unrevised.add(batch, records.shadows().records().written(), record);
+        }
+        // No verdict rests on its evidence.
         catalog.rulebook().noteAlerted(batch, record);
         records.append(batch, record);
       } else {
@@ -228,10 +231,14 @@ public final class AlertHandler implements StateHandler {
       records.shadows().change(batch, (shadows, own) -> shadows.restore(own, items));
     } else {
       records.restore(batch, items);
-      if (catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)) {
-        unrevised.restore(batch, items, this::mayBeRevised);
-      }
     }
+    if (isOfLevel12()) {
+      unrevised.restore(batch, items, this::mayBeRevised);
+    }
+  }
+
+  private boolean isOfLevel12() {
+    return catalog.ruleSet().catalog().level().allows(FeatureLevel.V12);
   }
 
   /** The sites have the events only of this cluster's alerts, and only of recent ones. */

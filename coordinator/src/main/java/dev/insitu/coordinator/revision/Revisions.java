@@ -76,7 +76,7 @@ public final class Revisions {
     }
   }
 
-  private final int id;
+  private final int queue;
   private final Collection<LaneState> lanes;
   private final ShardEnvironment environment;
   private final Executor shard;
@@ -102,9 +102,17 @@ public final class Revisions {
   private boolean reading = true;
   private boolean readThisBeat;
 
-  public Revisions(
+  /** One for the shard's alerts, and one for those of its shadows. */
+  public static List<Revisions> ofShard(
       int id, Collection<LaneState> lanes, ShardEnvironment environment, Executor shard) {
-    this.id = id;
+    return List.of(
+        new Revisions(UnrevisedAlerts.queueOf(id, false), lanes, environment, shard),
+        new Revisions(UnrevisedAlerts.queueOf(id, true), lanes, environment, shard));
+  }
+
+  private Revisions(
+      int queue, Collection<LaneState> lanes, ShardEnvironment environment, Executor shard) {
+    this.queue = queue;
     this.lanes = lanes;
     this.environment = environment;
     this.shard = shard;
@@ -123,7 +131,7 @@ public final class Revisions {
     }
     readThisBeat = false;
     for (Task task : List.copyOf(tasks.values())) {
-      if (unrevised.has(id, task.offset)) {
+      if (unrevised.has(queue, task.offset)) {
         due.add(task);
       } else {
         drop(task);
@@ -183,7 +191,7 @@ public final class Revisions {
 
   private void readPage() {
     int limit = environment.limits().items(tasks.size() < MANY_TASKS ? PAGE : SMALL_PAGE);
-    List<AlertPage.Item> page = environment.alertLog().unrevised().read(id, nextOffset, limit);
+    List<AlertPage.Item> page = environment.alertLog().unrevised().read(queue, nextOffset, limit);
     for (AlertPage.Item item : page) {
       Command.Alert alert = (Command.Alert) item.record();
       boolean wanted =

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.revision;
 
+import dev.insitu.rules.Shadow;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.UNREVISED;
 
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -21,11 +22,11 @@ import java.util.function.Predicate;
  * The latest record of each recent alert that leaves a site unheard, without its evidence. While
  * one site is cut off that is every alert, so none of them is on the heap. Any thread may read.
  *
- * <p>Each has a row under its shard and offset, and another under its window end and id that gives
- * the offset.
+ * <p>Each has a row under its queue and offset, and another under its window end and id that gives
+ * the offset. A shard has a second queue for the shadows, whose log has offsets of its own.
  */
 public final class UnrevisedAlerts {
-  /** Stands in place of a shard in the rows by id. */
+  /** Stands in place of a queue in the rows by id. */
   private static final long BY_ID = -1;
 
   private final KeyValueStore store;
@@ -38,6 +39,14 @@ public final class UnrevisedAlerts {
     this.store = store;
   }
 
+  public static int queueOf(int shard, boolean ofShadows) {
+    return ofShadows ? Shards.COUNT + shard : shard;
+  }
+
+  private static int queueOf(Command.Alert alert) {
+    return queueOf(Shards.of(alert.key()), Shadow.isShadow(alert.rule()));
+  }
+
   /** Changes whenever a record has been added. */
   public long version() {
     return version;
@@ -48,13 +57,13 @@ public final class UnrevisedAlerts {
     return shownRestores;
   }
 
-  /** A shard's first records from an offset on. */
-  public List<AlertPage.Item> read(int shard, long offset, int limit) {
+  /** A queue's first records from an offset on. */
+  public List<AlertPage.Item> read(int queue, long offset, int limit) {
     List<AlertPage.Item> items = new ArrayList<>();
     store.scan(
         UNREVISED,
-        Rows.of(shard, offset),
-        Rows.of(shard + 1),
+        Rows.of(queue, offset),
+        Rows.of(queue + 1),
         (key, row) -> {
           items.add(new AlertPage.Item(Rows.number(key, 1), RecordLog.decode(row)));
           return items.size() < limit;
@@ -63,14 +72,14 @@ public final class UnrevisedAlerts {
   }
 
   /** Whether the record at this offset has neither been revised nor expired. */
-  public boolean has(int shard, long offset) {
-    return store.get(UNREVISED, Rows.of(shard, offset)) != null;
+  public boolean has(int queue, long offset) {
+    return store.get(UNREVISED, Rows.of(queue, offset)) != null;
   }
 
   /** Removes the record that a revision replaces. It must have heard a site that that had not. */
   public boolean removeIfRevised(Batch batch, Command.Alert revision) {
     byte[] offset = store.get(UNREVISED, idRow(revision));
-    byte[] key = offset == null ? null : Rows.of(Shards.of(revision.key()), Rows.number(offset, 1));
+    byte[] key = offset == null ? null : Rows.of(queueOf(revision), Rows.number(offset, 1));
     byte[] row = key == null ? null : store.get(UNREVISED, key);
     if (key == null
         || row == null
@@ -86,7 +95,7 @@ public final class UnrevisedAlerts {
 
   public void add(Batch batch, long offset, Command.Alert alert) {
     byte[] encoded = CommandCodec.encode(List.of(alert.withoutEvidence()));
-    batch.put(UNREVISED, Rows.of(Shards.of(alert.key()), offset), Rows.of(encoded, alert.endMs()));
+    batch.put(UNREVISED, Rows.of(queueOf(alert), offset), Rows.of(encoded, alert.endMs()));
     batch.put(UNREVISED, idRow(alert), Rows.of(offset));
     added++;
   }
@@ -112,22 +121,22 @@ public final class UnrevisedAlerts {
     }
   }
 
-  /** Removes from the start of each shard the records whose windows end before this instant. */
+  /** Removes from the start of each queue the records whose windows end before this instant. */
   public void expire(Batch batch, long horizonMs) {
     boolean any = false;
-    for (int shard = 0; shard < Shards.COUNT; shard++) {
+    for (int queue = 0; queue < 2 * Shards.COUNT; queue++) {
       long[] until = {0};
       store.scan(
           UNREVISED,
-          Rows.of(shard),
-          Rows.of(shard + 1),
+          Rows.of(queue),
+          Rows.of(queue + 1),
           (key, row) -> {
             boolean expired = Rows.number(row, 1) < horizonMs;
             until[0] = expired ? Rows.number(key, 1) + 1 : until[0];
             return expired;
           });
       if (until[0] > 0) {
-        batch.deleteRange(UNREVISED, Rows.of(shard), Rows.of(shard, until[0]));
+        batch.deleteRange(UNREVISED, Rows.of(queue), Rows.of(queue, until[0]));
         any = true;
       }
     }

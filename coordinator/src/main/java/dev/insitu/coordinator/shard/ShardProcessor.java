@@ -69,7 +69,7 @@ final class ShardProcessor {
   private final AbsentKeyScan absentScan;
   private final ListedWindows listed;
   private final ListedKeyScan listedScan;
-  private final Revisions revisions;
+  private final List<Revisions> revisions;
   private final QueryExecutor queries;
   private final KeyEvictor evictor;
   private final Scheduler scheduler = new Scheduler();
@@ -106,7 +106,7 @@ final class ShardProcessor {
     this.coverage = new KeyCoverage(environment.output());
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
     this.recorder = new SentRecorder(id, environment, lanes.values(), start);
-    this.revisions = new Revisions(id, lanes.values(), environment, mailbox);
+    this.revisions = Revisions.ofShard(id, lanes.values(), environment, mailbox);
     this.absentScan = new AbsentKeyScan(id, lanes.values(), environment.alertLog().sent(), start);
     this.owedReplay = new OwedReplay(lanes.values(), progress, absentScan);
     this.listed = new ListedWindows(id, environment);
@@ -181,7 +181,7 @@ final class ShardProcessor {
     if (batch.moved()) {
       moved = true;
       if (!coverage.isRationed()) {
-        revisions.wake();
+        revisions.forEach(Revisions::wake);
       }
       listed.retry();
     }
@@ -227,7 +227,7 @@ final class ShardProcessor {
 
   void close() {
     evaluators.values().forEach(LaneEvaluator::cancelBackground);
-    revisions.restart();
+    revisions.forEach(Revisions::restart);
     queries.cancelAll();
     evictor.close();
   }
@@ -246,7 +246,7 @@ final class ShardProcessor {
     }
     scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());
 
-    scheduler.add(WorkClass.OVERDUE, revisions::hasDue, () -> step(revisions::advanceNext));
+    revisions.forEach(it -> scheduler.add(WorkClass.OVERDUE, it::hasDue, () -> step(it::advanceNext)));
     scheduler.add(WorkClass.OVERDUE, this::hasUnlisted, this::listNext);
     scheduler.addScan(
         WorkClass.OVERDUE, STEP_UNITS, () -> absentScan.advance(coverage, environment.memory()));
@@ -338,7 +338,7 @@ final class ShardProcessor {
   }
 
   Shard.Interest interest() {
-    boolean waits = !queries.isIdle() || !revisions.isIdle() || !listed.isLogged();
+    boolean waits = !queries.isIdle() || !revisions.stream().allMatch(Revisions::isIdle) || !listed.isLogged();
 
     for (LaneEvaluator lane : evaluators.values()) {
       if (lane.hasProposals() || queries.hasPages()) {
@@ -352,7 +352,7 @@ final class ShardProcessor {
   void tick() {
     if (coverage.isRationed()) {
       // Nearly all of them wait for lookups, so once a second is enough.
-      revisions.wake();
+      revisions.forEach(Revisions::wake);
     }
     earnExpiry();
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
@@ -448,7 +448,7 @@ final class ShardProcessor {
       evaluators.keySet().retainAll(ids);
       lanes.keySet().retainAll(ids);
       // A restored log renumbers the lanes, and uses offsets again.
-      revisions.restart();
+      revisions.forEach(Revisions::restart);
       listedScan.restart();
     }
     if (!nowUnheard.equals(unheard)) {
@@ -473,7 +473,7 @@ final class ShardProcessor {
   }
 
   private void onUnheardChanged(Set<String> nowUnheard) {
-    revisions.onUnheardChanged(unheard, nowUnheard);
+    revisions.forEach(it -> it.onUnheardChanged(unheard, nowUnheard));
     unheard = nowUnheard;
     listedScan.restart();
   }

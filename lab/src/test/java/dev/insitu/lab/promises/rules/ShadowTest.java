@@ -1,5 +1,8 @@
 package dev.insitu.lab.promises.rules;
 
+import static org.assertj.core.api.Assertions.within;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -37,24 +40,30 @@ class ShadowTest {
     assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("busy");
   }
 
-  @Test
-  void onlyTheRuleInForceIsRevisedAndNothingIsProposedForEver() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eachIsRevisedInItsOwnLogAndNothingIsProposedForEver(boolean restart) {
     stage.cut("s2");
     stage.pass(3_000);
     stage.call("s2", 1, 0.1);
     stage.call("s0", 2, 0.9);
     stage.pass(3_000);
+    if (restart) {
+      stage.restartCoordinators();
+      stage.pass(10_000);
+    }
     stage.heal("s2");
     stage.pass(60_000);
 
     assertThat(stage.alerts()).extracting(Command.Alert::revision).containsExactly(false, true);
     assertThat(shadowAlerts())
         .extracting(Command.Alert::revision, Command.Alert::unheard)
-        .containsExactly(tuple(false, List.of("s2")));
+        .containsExactly(tuple(false, List.of("s2")), tuple(true, List.of()));
+    assertThat(shadowAlerts().get(1).probability()).isCloseTo(0.828, within(1e-9));
     assertThat(
             stage.world.alertLog.entries().stream().flatMap(it -> CommandCodec.decode(it).stream()))
         .filteredOn(Command.Alert.class::isInstance)
-        .hasSize(3);
+        .hasSize(4);
   }
 
   @Test
