@@ -1,8 +1,10 @@
 package dev.insitu.protocol.catalog;
 
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Value;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +38,21 @@ final class Narrowing {
 
   private static Predicate joined(boolean byAnd, Predicate left, Predicate right) {
     return byAnd ? new Predicate.And(left, right) : new Predicate.Or(left, right);
+  }
+
+  /**
+   * Whether a {@link #normalized} test can only lose events if these BOOLEAN columns turn from
+   * false to true.
+   */
+  static boolean isNarrowedBy(BitSet flags, Predicate test) {
+    if (test instanceof Predicate.And and) {
+      return isNarrowedBy(flags, and.left()) && isNarrowedBy(flags, and.right());
+    } else if (test instanceof Predicate.Or or) {
+      return isNarrowedBy(flags, or.left()) && isNarrowedBy(flags, or.right());
+    }
+    return Expressions.operands(test).noneMatch(it -> Expressions.columns(it).intersects(flags))
+        || flags.stream()
+            .anyMatch(flag -> gives(true, test, new Predicate.ColumnRef(flag), new Value.Int(0)));
   }
 
   /** Whether the wanted test is true wherever the given one is. Both are {@link #normalized}. */

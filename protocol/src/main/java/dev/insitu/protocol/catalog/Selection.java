@@ -1,11 +1,18 @@
 package dev.insitu.protocol.catalog;
 
+import java.util.ArrayList;
+import java.util.List;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.Join;
+import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import java.util.BitSet;
 
 /**
  * What sites archive for a long lane: the events that are relevant to one rule, with the columns
@@ -30,6 +37,54 @@ public record Selection(Rule rule, Evaluator evaluator) {
                 .allMatch(
                     test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it)))
             || (level.allows(FeatureLevel.V12) && Overlap.narrows(other, kept)));
+  }
+
+  /** Whether the list's first entries can only excuse events, so that none is wanted anew. */
+  public boolean outlastsFillingOf(String list) {
+    BitSet answers = new BitSet();
+    for (Lookup lookup : lookups()) {
+      if (lookup.test().list().equals(list)) {
+        if (lookup.test().uncertain() != ListTest.CERTAIN) {
+          return false;
+        }
+        answers.set(lookup.answer());
+      }
+    }
+    return Relevance.predicatesOf(rule.body())
+        .allMatch(test -> Narrowing.isNarrowedBy(answers, Narrowing.normalized(test)));
+  }
+
+  /** The columns that the rule looks up in lists, and reads nowhere else. */
+  public BitSet onlyLookedUp() {
+    BitSet columns = new BitSet();
+    for (Lookup lookup : lookups()) {
+      Expressions.columns(lookup.test().operand()).stream()
+          .forEach(column -> columns.set(positionOf(lookup.source(), column)));
+    }
+    columns.andNot(rule.columns());
+    return columns;
+  }
+
+  /** One of the rule's tests of a list, and the position of its answer in a row. */
+  private record Lookup(Schema source, ListTest test, int answer) {}
+
+  private List<Lookup> lookups() {
+    BitSet read = rule.columns();
+    List<Lookup> lookups = new ArrayList<>();
+    for (Schema source : rule.stream().sources()) {
+      for (int column = 0; column < source.columns().size(); column++) {
+        ListTest test = source.columns().get(column).test();
+        if (test != null && read.get(positionOf(source, column))) {
+          lookups.add(new Lookup(source, test, positionOf(source, column)));
+        }
+      }
+    }
+    return lookups;
+  }
+
+  private int positionOf(Schema source, int column) {
+    Join join = rule.stream().join();
+    return join == null ? column : join.position(source.name(), column);
   }
 
   /** It compares each pair of simple tests at most once, and so misses some implications. */

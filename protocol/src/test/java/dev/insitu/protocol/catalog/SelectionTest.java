@@ -77,6 +77,23 @@ class SelectionTest {
     assertThat(covered).isGreaterThan(5 * rules.size());
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          t <> 'x' AND t NOT IN LIST l                 | true
+          NOT (t = 'x' AND LOWER(t) STARTS WITH LIST l) | true
+          t <> 'x' AND t IN LIST l                     | false
+          t <> 'x' AND NOT (a > 1 AND t NOT IN LIST l) | false
+          t NOT IN LIST l                              | true
+          """)
+  void anArchiveOutlastsAListThatOnlyExcuses(String where, boolean outlasts) {
+    Rule rule = rule(where);
+
+    assertThat(new Selection(rule, Evaluator.of(rule)).outlastsFillingOf("l")).isEqualTo(outlasts);
+  }
+
   private static String anyTest(SplittableRandom random, int depth) {
     List<String> forms =
         List.of(
@@ -122,7 +139,7 @@ class SelectionTest {
 
   private static Rule rule(String where) {
     return Script.parse(
-            "CREATE STREAM s (a INT NULL, b INT, t TEXT NULL, d DECIMAL(4, 1) NULL); CREATE RULE r ON s WITHIN 2 DAYS WHERE "
+            "CREATE STREAM s (a INT NULL, b INT, t TEXT NULL, d DECIMAL(4, 1) NULL); CREATE LIST l; CREATE RULE r ON s WITHIN 2 DAYS WHERE "
                 + where
                 + " HAVING COUNT(*) > 1")
         .rules()

@@ -12,6 +12,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.site.archive.RowKeys.Table;
 import dev.insitu.site.archive.SortedStore.Write;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.SavedBlock;
 import java.util.ArrayList;
@@ -65,6 +66,10 @@ public final class Archive {
   private long keptFromMs = Time.MIN_TIME;
   private long newestMs = Time.MIN_TIME;
   private int mostRowBytes;
+  private @Nullable Reselection reselection;
+
+  /** Whether its rows also have the columns that a list's first version is to be asked about. */
+  boolean keepsLookedUp;
 
   /**
    * Every member has been shown the events before this number. It follows from the log alone, while
@@ -112,6 +117,8 @@ public final class Archive {
     leaptToMs = in.readSignedLong();
     leaptMs = in.readSignedLong();
     agreedSeq = in.hasMore() ? in.readSignedLong() : resumeSeq;
+    keepsLookedUp = in.hasMore() && in.readVarInt() > 0;
+    reselection = in.hasMore() ? Reselection.read(in) : null;
     owner.store.scan(
         ofDates,
         RowKeys.after(ofDates),
@@ -134,6 +141,10 @@ public final class Archive {
             leaptMs,
             agreedSeq)
         .forEach(out::writeSignedLong);
+    out.writeVarLong(keepsLookedUp ? 1 : 0);
+    if (reselection != null) {
+      reselection.write(out);
+    }
     unwritten.add(Write.put(RowKeys.of(Table.ARCHIVES, id), out.toByteArray()));
     owner.commit(unwritten);
   }
@@ -184,13 +195,17 @@ public final class Archive {
       date.writeSignedLong(newestMs + 1);
       unwritten.add(Write.put(RowKeys.and(ofDates, seq), date.toByteArray()));
     }
-    byte[] row = rows().encode(savedAtMs, owner.recent.publicSeq(seq) - seq, event);
+    put(seq, savedAtMs, owner.recent.publicSeq(seq) - seq, key, event);
+    resumeSeq = seq + 1;
+  }
+
+  private void put(long seq, long savedAtMs, long publicOffset, String key, Event event) {
+    byte[] row = rows().encode(savedAtMs, publicOffset, event, keepsLookedUp);
     unwritten.add(Write.put(RowKeys.and(byNumber, seq), row));
     unwritten.add(Write.put(keyOf(key, seq), row));
     newestMs = Math.max(newestMs, event.time());
     oldestMs = Math.min(oldestMs, savedAtMs);
     mostRowBytes = Math.max(mostRowBytes, row.length);
-    resumeSeq = seq + 1;
     deletions++;
   }
 
@@ -230,6 +245,72 @@ public final class Archive {
       resumeSeq = untilSeq;
     }
     agreedSeq = untilSeq;
+    commit();
+  }
+
+  // Selecting anew after a list's first filling.
+
+  /** Call it before this archive is given any event. */
+  void reselectFrom(Archive source, String list, long nowMs) {
+    reselection = new Reselection(source.id, list, source.firstSeq, nowMs + Reselection.MOST_MS);
+    newestMs = source.newestMs;
+    leaptToMs = source.leaptToMs;
+    leaptMs = source.leaptMs;
+  }
+
+  /** Null unless older events are yet to come. None of those can be read until all are here. */
+  @Nullable Reselection reselection() {
+    return reselection;
+  }
+
+  /**
+   * Call it when a rule opens. A leader that has replayed its log meanwhile has taken more steps
+   * than the other members.
+   */
+  public void finishReselection(SiteLists lists) {
+    while (reselection != null) {
+      reselect(lists, Time.MIN_TIME);
+    }
+  }
+
+  /** Takes one beat's step. */
+  public void reselect(SiteLists lists, long nowMs) {
+    Reselection work = reselection;
+    if (work == null) {
+      return;
+    }
+    Archive source = owner.withId(work.source());
+    NavigableMap<Long, byte[]> taken = new TreeMap<>();
+    boolean canGoOn = nowMs < work.untilMs() && lists.hasFirstVersion(work.list());
+    if (canGoOn) {
+      source.scan(
+          work.nextSeq(),
+          firstSeq,
+          (seq, row) -> {
+            taken.put(seq, row);
+            return taken.size() < Reselection.ROWS_PER_BEAT;
+          });
+    }
+    taken.forEach(
+        (seq, row) -> {
+          Event event = rows().answeredAnew(seq, row, work.list(), lists);
+          if (rows().selection.evaluator().isRelevant(event)) {
+            put(
+                seq,
+                ArchivedRows.savedAtMs(row),
+                ArchivedRows.publicOffset(row),
+                rows().selection.rule().keyOf(event),
+                event);
+          }
+        });
+    if (taken.size() == Reselection.ROWS_PER_BEAT) {
+      reselection = work.resumingAt(taken.lastKey() + 1);
+    } else {
+      reselection = null;
+      firstSeq = Math.min(firstSeq, source.firstSeq);
+      keptFromMs = canGoOn ? source.keptFromMs : keptFromMs;
+      oldestMs = Time.MIN_TIME;
+    }
     commit();
   }
 
@@ -317,9 +398,9 @@ public final class Archive {
     return List.copyOf(samples);
   }
 
-  /** An event that has expired here, or is still to be indexed, is not lacking. */
+  /** An event that has expired here, or is still to be taken, is not lacking. */
   boolean lacks(ArchiveSample sample) {
-    return sample.seq() < Math.max(resumeSeq, owner.recent.firstSeq())
+    return reselection == null && sample.seq() < Math.max(resumeSeq, owner.recent.firstSeq())
         && sample.savedAtMs() >= floorMs
         && row(sample.seq()) == null;
   }

@@ -59,7 +59,7 @@ public final class ArchiveIndex implements EventIndex {
 
   @Override
   public boolean serves(LaneRule rule) {
-    return built;
+    return built && archive.reselection() == null;
   }
 
   @Override

@@ -2,13 +2,13 @@ package dev.insitu.site.archive;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Collection;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -29,9 +29,9 @@ public final class ArchivedEvents implements LaneEvents {
   /** The number of the first event that counts, once it is known. */
   private long firstCountedSeq;
 
-  public ArchivedEvents(Archives owner, Lane lane, Collection<String> filledLists) {
+  public ArchivedEvents(Archives owner, Lane lane, Message.Catalog catalog, long nowMs) {
     this.owner = owner;
-    this.archive = owner.of(lane, filledLists);
+    this.archive = owner.of(lane, catalog, nowMs);
     this.reader = new KeyReader(archive);
     this.recent = owner.recent;
     this.stream = lane.stream();
@@ -58,7 +58,7 @@ public final class ArchivedEvents implements LaneEvents {
   public long firstSeq() {
     if (firstCountedSeq < 0) {
       long seq = searchSavedAfter(countsFromMs - 1);
-      if (seq == recent.nextSeq()) {
+      if (seq == recent.nextSeq() || archive.reselection() != null) {
         return seq;
       }
       firstCountedSeq = seq;

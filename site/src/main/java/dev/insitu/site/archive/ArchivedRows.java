@@ -5,9 +5,12 @@ import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.store.SavedEvent;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
@@ -24,14 +27,19 @@ final class ArchivedRows {
   private final String site;
   private final Schema stream;
   private final int[] positions;
+  private final int[] lookedUp;
 
   ArchivedRows(String site, Selection selection) {
     this.site = site;
     this.selection = selection;
     this.stream = selection.rule().stream();
     this.columns = selection.rule().columns();
-    this.positions =
-        columns.stream()
+    this.positions = byName(columns);
+    this.lookedUp = byName(selection.onlyLookedUp());
+  }
+
+  private int[] byName(BitSet some) {
+    return some.stream()
             .boxed()
             .sorted(Comparator.comparing(this::nameOf))
             .mapToInt(it -> it)
@@ -50,7 +58,8 @@ final class ArchivedRows {
     return stream.columns().get(position).name();
   }
 
-  byte[] encode(long savedAtMs, long publicOffset, Event event) {
+  /** The columns that are only looked up come last, where only {@link #answeredAnew} reads them. */
+  byte[] encode(long savedAtMs, long publicOffset, Event event, boolean withLookedUp) {
     ByteWriter out = new ByteWriter();
     out.writeSignedLong(savedAtMs);
     out.writeSignedLong(savedAtMs - event.time());
@@ -58,12 +67,18 @@ final class ArchivedRows {
     for (int position : positions) {
       out.writeValue(event.value(position));
     }
+    for (int i = 0; withLookedUp && i < lookedUp.length; i++) {
+      out.writeValue(event.value(lookedUp[i]));
+    }
     return out.toByteArray();
   }
 
   /** The columns that were not kept are missing. */
   SavedEvent decode(long seq, byte[] row) {
-    ByteReader in = new ByteReader(row);
+    return decode(seq, new ByteReader(row));
+  }
+
+  private SavedEvent decode(long seq, ByteReader in) {
     long savedAtMs = in.readSignedLong();
     long timeMs = savedAtMs - in.readSignedLong();
     in.readVarLong();
@@ -73,6 +88,24 @@ final class ArchivedRows {
       values[position] = in.readValue();
     }
     return new SavedEvent(seq, savedAtMs, new Event(timeMs, site, Arrays.asList(values)));
+  }
+
+  /** The event with one list's answers replaced by those of its first version. */
+  Event answeredAnew(long seq, byte[] row, String list, SiteLists lists) {
+    ByteReader in = new ByteReader(row);
+    Event event = decode(seq, in).event();
+    List<Value> values = new ArrayList<>(event.values());
+    for (int i = 0; in.hasMore(); i++) {
+      values.set(lookedUp[i], in.readValue());
+    }
+    Event answered = lists.answeringRow(stream, 0, new Event(event.time(), site, List.copyOf(values)));
+    for (int position : positions) {
+      ListTest test = stream.columns().get(position).test();
+      if (test != null && test.list().equals(list)) {
+        values.set(position, answered.value(position));
+      }
+    }
+    return new Event(event.time(), site, values);
   }
 
   static long savedAtMs(byte[] row) {

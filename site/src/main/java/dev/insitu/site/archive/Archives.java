@@ -2,13 +2,14 @@ package dev.insitu.site.archive;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.site.archive.RowKeys.Table;
 import dev.insitu.site.archive.SortedStore.Write;
 import dev.insitu.site.store.EventStore;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -61,12 +62,50 @@ public final class Archives {
    * The archive of a long lane, which is begun if there is none. It goes by what is selected, so it
    * is found again by a lane that has got a new id.
    */
-  Archive of(Lane lane, Collection<String> filledLists) {
+  Archive of(Lane lane, Message.Catalog catalog, long nowMs) {
     ArchivedRows rows = new ArchivedRows(site, Objects.requireNonNull(lane.selection()));
-    long id = rows.digest(lane.lists().stream().filter(filledLists::contains).toList());
-    Archive archive = archives.computeIfAbsent(id, unused -> new Archive(this, id));
+    List<String> filled =
+        lane.lists().stream().filter(catalog.extras().getFilledListsList()::contains).toList();
+    long id = rows.digest(filled);
+    Archive archive = archives.get(id);
+    if (archive == null) {
+      archive = new Archive(this, id);
+      archives.put(id, archive);
+      if (catalog.level().allows(FeatureLevel.V12)) {
+        archive.keepsLookedUp = filled.size() < lane.lists().size();
+        if (lane.withinMs() > Time.LONGEST_WHOLE_WINDOW_MS) {
+          beginReselection(archive, rows, filled, nowMs);
+        }
+      }
+    }
     archive.setRows(rows);
     return archive;
+  }
+
+  /** Looks for the archive that the same selection had until one of its lists was filled. */
+  private void beginReselection(Archive archive, ArchivedRows rows, List<String> filled, long nowMs) {
+    for (String list : filled) {
+      Archive source =
+          archives.get(rows.digest(filled.stream().filter(other -> !other.equals(list)).toList()));
+      if (source != null
+          && source.firstSeq() < recent.firstSeq()
+          && source.agreedSeq() >= recent.firstSeq()
+          && (source.keepsLookedUp || rows.selection.onlyLookedUp().isEmpty())
+          && rows.selection.outlastsFillingOf(list)) {
+        archive.reselectFrom(source, list, nowMs);
+        return;
+      }
+    }
+  }
+
+  Archive withId(long id) {
+    return Objects.requireNonNull(archives.get(id));
+  }
+
+  private boolean isBeingReselected(Archive source) {
+    return archives.values().stream()
+        .map(Archive::reselection)
+        .anyMatch(work -> work != null && work.source() == source.id);
   }
 
   /** For reading histories. Their writes go through {@link #withMove}. */
@@ -129,7 +168,7 @@ public final class Archives {
    */
   public void dropUnused() {
     for (Archive archive : List.copyOf(archives.values())) {
-      if (archive.agreedSeq() < recent.firstSeq()) {
+      if (archive.agreedSeq() < recent.firstSeq() && !isBeingReselected(archive)) {
         archives.remove(archive.id);
         archive.drop();
       }

@@ -5,9 +5,7 @@ import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Join;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Schema;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.LaneEvents;
@@ -143,7 +141,11 @@ final class HeldEvents {
         firstSeq,
         untilSeq,
         saved -> {
-          Event row = archived != null ? saved.event() : withAnswers(saved.seq(), saved.event());
+          // The rule may test lists in ways that the site's streams have no hidden column for.
+          Event row =
+              archived != null
+                  ? saved.event()
+                  : state.lists().answeringRow(rule.stream(), saved.seq(), saved.event());
           block.add(
               new SavedEvent(
                   saved.seq(),
@@ -156,17 +158,6 @@ final class HeldEvents {
     if (block.size() > 0) {
       take.accept(block);
     }
-  }
-
-  /** The rule may test lists in ways that the site's streams have no hidden column for. */
-  private Event withAnswers(long seq, Event row) {
-    Join join = rule.stream().join();
-    if (join == null) {
-      return state.lists().answering(rule.stream(), seq, row);
-    }
-    Schema source = join.sourceOf(row).orElseThrow();
-    return rule.stream()
-        .rowOf(source.name(), state.lists().answering(source, seq, join.eventOf(source, row)));
   }
 
   /** Public numbers skip ahead only after a loss. */

@@ -84,8 +84,7 @@ public final class LaneCache {
       this.index = recent;
       this.histories = new KeyHistories(store, tape);
     } else {
-      ArchivedEvents events =
-          new ArchivedEvents(archives, lane, site.catalog().extras().getFilledListsList());
+      ArchivedEvents events = new ArchivedEvents(archives, lane, site.catalog(), site.closedMs());
       this.store = events;
       this.index = new ArchiveIndex(events, recent, site::reportedSeq);
       this.histories = new StoredHistories(archives, lane.id(), store, index, site.closedMs());
@@ -379,6 +378,9 @@ public final class LaneCache {
       histories.mention(history, nowMs, ofKey.raisesFromMs());
     } else if (statement instanceof Statement.Allowance given) {
       RuleState state = Objects.requireNonNull(rules.get(given.rule()));
+      if (store instanceof ArchivedEvents events) {
+        events.archive().finishReselection(site.lists());
+      }
       state.apply(given, nowMs);
       if (state.keepsUp()) {
         state.weighedFromSeq = Math.min(state.weighedFromSeq, index.resumeSeq());

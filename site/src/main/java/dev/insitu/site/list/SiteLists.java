@@ -14,6 +14,7 @@ import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.store.PagedLog;
@@ -76,6 +77,23 @@ public final class SiteLists {
   /** The event with this number, whose hidden columns are worked out when they are first read. */
   public Event answering(Schema stream, long seq, Event event) {
     return new Event(event.time(), event.site(), new AnsweringValues(this, stream, seq, event));
+  }
+
+  /** The same for a row, which may be of a join. */
+  public Event answeringRow(Schema rows, long seq, Event row) {
+    Join join = rows.join();
+    if (join == null) {
+      return answering(rows, seq, row);
+    }
+    Schema source = join.sourceOf(row).orElseThrow();
+    return rows.rowOf(source.name(), answering(source, seq, join.eventOf(source, row)));
+  }
+
+  /**
+   * Whether it still has the version that stands for the events before the list's first filling.
+   */
+  public boolean hasFirstVersion(String name) {
+    return versions(name).stream().limit(1).anyMatch(first -> first.seq() == 0);
   }
 
   boolean passes(ListTest test, long seq, String text) {

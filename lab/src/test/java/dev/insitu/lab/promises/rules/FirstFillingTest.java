@@ -1,38 +1,109 @@
 package dev.insitu.lab.promises.rules;
 
+import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.ListUploads;
+import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.message.Command;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long rules whose list gets its first entries after the sites' logs would have been trimmed. */
 @Tag("slow")
 class FirstFillingTest {
+  private static final String STREAM =
+      "CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN); CREATE LIST known;";
   private static final String RULE =
       """
       CREATE RULE %s ON calls PARTITION BY caller WITHIN %s
-      WHERE premium AND caller NOT IN LIST trusted HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.6;""";
+      WHERE premium AND caller %s LIST known HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.6;""";
 
   @Test
   void aRuleOfHoursKeepsItsEventsBesideOneOfDays() {
     Stage stage =
         new Stage(
-            "CREATE STREAM calls (caller TEXT, premium UNCERTAIN BOOLEAN); CREATE LIST trusted;"
-                + RULE.formatted("brief", "6 HOURS", 3)
-                + RULE.formatted("week", "7 DAYS", 10));
-    stage.call("s0", 2, 0.9);
-    stage.pass(85 * 60_000);
-    ListUploads.fill(stage.world, Map.of("trusted", Set.of("+2")));
-    stage.pass(20_000);
-    stage.call("s0", 1, 0.9);
-    stage.pass(5_000);
+            STREAM
+                + RULE.formatted("brief", "6 HOURS", "IN", 3)
+                + RULE.formatted("week", "7 DAYS", "IN", 10));
+    fillAfterTwoOldCalls(stage);
+    callAgain(stage);
 
-    assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("brief");
+    assertThat(stage.alerts()).map(alert -> alert.rule() + alert.key()).containsExactly("brief+2");
     assertThat(stage.gaps()).extracting(Command.Gap::rule).doesNotContain("brief");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"7 DAYS, 0", "7 DAYS, 2", "7 DAYS FROM NOW, 3"})
+  void aRuleOfDaysKeepsTheEventsThatTheListDoesNotExcuse(String window, int restarts) {
+    Stage stage = new Stage(STREAM + RULE.formatted("week", window, "NOT IN", 3));
+    // These take several beats to select anew.
+    stage.save(
+        "s0",
+        IntStream.range(0, 20_000).mapToObj(i -> "other" + i % 500).toList(),
+        1e-6,
+        stage.active().nowMs());
+    fillAfterTwoOldCalls(stage);
+    stage.world.sites.get("s0").subList(0, restarts).forEach(Machine::kill);
+    stage.world.sites.get("s0").subList(0, restarts).forEach(Machine::start);
+    callAgain(stage);
+
+    assertThat(stage.alerts())
+        .singleElement()
+        .satisfies(
+            alert -> {
+              assertThat(alert.key()).isEqualTo("+1");
+              assertThat(alert.probability()).isCloseTo(0.729, within(1e-12));
+            });
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void soDoesOneThatReadsTheColumnOnlyToLookItUp() {
+    Stage stage =
+        new Stage(STREAM + RULE.formatted("week", "7 DAYS", "NOT IN", 5).replace("PARTITION BY caller", ""));
+    fillAfterTwoOldCalls(stage);
+    stage.call("s1", 3, 1);
+    stage.pass(40_000);
+
+    assertThat(stage.alerts())
+        .singleElement()
+        .satisfies(alert -> assertThat(alert.probability()).isCloseTo(0.81, within(1e-12)));
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "While a list is empty, a rule of days archives no event that must be in it",
+      withExceptions = KnownBug.class)
+  void aRuleOfDaysFindsTheEventsThatTheListBringsIn() {
+    Stage stage = new Stage(STREAM + RULE.formatted("week", "7 DAYS", "IN", 3));
+    fillAfterTwoOldCalls(stage);
+    callAgain(stage);
+
+    assertThat(stage.gaps()).extracting(Command.Gap::rule).containsOnly("week");
+    KnownBug.breaks(() -> assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+2"));
+  }
+
+  private static void fillAfterTwoOldCalls(Stage stage) {
+    stage.save("s0", List.of("+1", "+1", "+2", "+2"), 0.9, stage.active().nowMs());
+    stage.pass(85 * 60_000);
+    ListUploads.fill(stage.world, Map.of("known", Set.of("+2")));
+    stage.pass(1_500);
+  }
+
+  private static void callAgain(Stage stage) {
+    stage.pass(40_000);
+    stage.save("s0", List.of("+1", "+2"), 0.9, stage.active().nowMs());
+    stage.pass(5_000);
   }
 }
