@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.list;
 
+import dev.insitu.protocol.proto.FirstFilling;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
@@ -89,7 +90,20 @@ public final class ListHandler implements StateHandler {
         (batch, body) ->
             body.getNoteListsHeld()
                 .getHeldList()
-                .forEach(held -> holdings.put(batch, held.getList() + "/" + held.getSite(), held)));
+                .forEach(held -> noteHeld(batch, held)));
+  }
+
+  private void noteHeld(Batch batch, ListHeld held) {
+    holdings.put(batch, held.getList() + "/" + held.getSite(), held);
+    ListHead head = head(held.getList());
+    if (head.hasFirst()
+        && sites.siteList().names().stream()
+            .allMatch(site -> heldBy(site, head.getName()).getNumber() > 0)) {
+      if (head.getFirst().getUpload().getId() != head.getBase().getId()) {
+        dropRuns(batch, head.getName(), head.getFirst().getUpload().getId());
+      }
+      heads.put(batch, head.getName(), head.toBuilder().clearFirst().build());
+    }
   }
 
   @Override
@@ -162,6 +176,7 @@ public final class ListHandler implements StateHandler {
     if (begin.getUpload() == 0) {
       heads.put(batch, head.getName(), head);
     } else if (head.getUpload() != begin.getUpload()
+        && head.getFirst().getUpload().getId() != begin.getUpload()
         && head.getBase().getId() != begin.getUpload()) {
       dropRuns(batch, head.getName(), head.getUpload());
       heads.put(
@@ -239,7 +254,9 @@ public final class ListHandler implements StateHandler {
           }
           return true;
         });
-    dropRuns(batch, head.getName(), head.getBase().getId());
+    if (head.getBase().getId() != head.getFirst().getUpload().getId()) {
+      dropRuns(batch, head.getName(), head.getBase().getId());
+    }
     batch.deleteRange(
         STATE, rows.feedKey(0, NOTHING), rows.feedKey(floor.getNumber() + 1, NOTHING));
     batch.deleteRange(STATE, rows.versionKey(-1), rows.versionKey(floor.getNumber()));
@@ -253,7 +270,7 @@ public final class ListHandler implements StateHandler {
         commit.hasEditedMs()
             ? uneditedAfter(head, commit.getAtMs(), commit.getEditedMs())
             : versionAfter(head, commit.getAtMs());
-    publish(batch, next.setBaseVersion(version), version);
+    publish(batch, next.setBaseVersion(version), version, FirstFilling.newBuilder().setUpload(next.getBase()));
   }
 
   /** Drops an upload's whole list and its difference. */
@@ -295,7 +312,7 @@ public final class ListHandler implements StateHandler {
         && (!head.hasNextExpiryMs() || wanted.getExpiresMs() < head.getNextExpiryMs())) {
       next.setNextExpiryMs(wanted.getExpiresMs());
     }
-    publish(batch, next, version);
+    publish(batch, next, version, FirstFilling.newBuilder().setEdit(wanted));
   }
 
   private void expireEntries(Batch batch, ExpireListEntries expire) {
@@ -360,6 +377,14 @@ public final class ListHandler implements StateHandler {
     return level().allows(FeatureLevel.V12)
         ? next.toBuilder().setEditedMs(Math.max(editedMs, editedMs(head.getVersion()))).build()
         : next;
+  }
+
+  private void publish(
+      Batch batch, ListHead.Builder head, ListVersion version, FirstFilling.Builder ifFirst) {
+    if (!isFilled(head.getName()) && level().allows(FeatureLevel.V12)) {
+      head.setFirst(ifFirst.setVersion(version));
+    }
+    publish(batch, head, version);
   }
 
   private void publish(Batch batch, ListHead.Builder head, ListVersion version) {

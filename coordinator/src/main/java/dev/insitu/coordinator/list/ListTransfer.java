@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.list;
 
+import dev.insitu.protocol.proto.ListEntry;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
@@ -132,6 +133,9 @@ final class ListTransfer {
    * The run that the site needs first. It is the default, which has no pieces, if edits are enough.
    */
   private ListRun runFor(ListRows rows, ListHead head) {
+    if (lacksFirst(head)) {
+      return head.getFirst().getUpload();
+    }
     boolean known = rows.hasHad(held());
     if (known && held().getNumber() >= head.getBaseVersion().getNumber()) {
       return ListRun.getDefaultInstance();
@@ -141,6 +145,10 @@ final class ListTransfer {
             && held().getNumber() >= Math.max(1, head.getDifference().getFloor().getNumber())
         ? head.getDifference()
         : head.getBase();
+  }
+
+  private boolean lacksFirst(ListHead head) {
+    return head.hasFirst() && held().getNumber() == 0;
   }
 
   private ListUpdate.@Nullable Builder piece(
@@ -180,6 +188,14 @@ final class ListTransfer {
     ListEdits.Builder edits =
         ListEdits.newBuilder().setRun(run.getId()).setFrom(from).setTo(from).setComplete(true);
     ChangeWriter changes = new ChangeWriter();
+    if (lacksFirst(head)) {
+      if (head.getFirst().hasEdit()) {
+        add(head.getFirst().getEdit(), changes, edits);
+      }
+      edits.setAllExpiries(true);
+      return ListUpdate.newBuilder()
+          .setEdits(edits.setTo(head.getFirst().getVersion()).setChanges(changes.toBytes()));
+    }
     rows.scanFeed(
         from.getNumber(),
         edit -> {
@@ -188,10 +204,7 @@ final class ListTransfer {
             edits.setComplete(false);
             return false;
           }
-          changes.add(new Change(edit.getTextBytes().toByteArray(), edit.getPresent()));
-          if (edit.hasExpiresMs() && lists.level().allows(FeatureLevel.V12)) {
-            edits.putExpiries(edit.getText(), edit.getExpiresMs());
-          }
+          add(edit, changes, edits);
           edits.setTo(edit.getVersion());
           return true;
         });
@@ -225,5 +238,12 @@ final class ListTransfer {
         .filter(it -> ListRows.counts(head, it))
         .forEach(it -> edits.putExpiries(it.getText(), it.getExpiresMs()));
     return true;
+  }
+
+  private void add(ListEntry edit, ChangeWriter changes, ListEdits.Builder edits) {
+    changes.add(new Change(edit.getTextBytes().toByteArray(), edit.getPresent()));
+    if (edit.hasExpiresMs() && lists.level().allows(FeatureLevel.V12)) {
+      edits.putExpiries(edit.getText(), edit.getExpiresMs());
+    }
   }
 }

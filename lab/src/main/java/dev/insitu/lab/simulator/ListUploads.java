@@ -31,16 +31,17 @@ public final class ListUploads {
             new TreeMap<>(lists)
                 .forEach(
                     (list, entries) ->
-                        world.alertLog.append(first, entry(list, entries, first.nowMs())));
+                        world.alertLog.append(first, entry(list, 2, entries, first.nowMs())));
           } else {
             fill(world, lists);
           }
         });
   }
 
-  private static byte[] entry(String list, Set<String> entries, long nowMs) {
-    List<Command> commands = new ArrayList<>(List.of(ListCommands.begin(list, 2)));
-    commands.addAll(afterBegin(list, 2, entries, null, nowMs));
+  /** One entry of the log that uploads a whole list. The upload's id must be even. */
+  public static byte[] entry(String list, long upload, Set<String> entries, long nowMs) {
+    List<Command> commands = new ArrayList<>(List.of(ListCommands.begin(list, upload)));
+    commands.addAll(afterBegin(list, upload, entries, null, nowMs));
     return CommandCodec.encode(commands);
   }
 
