@@ -46,20 +46,25 @@ final class KeyTrace {
   /** One for each run of the events that are relevant to a rule of the lane. */
   List<Mark> tested = new ArrayList<>();
 
-  /** The same for those that may be, since they came without a column of the rule. */
+  /** The same for those that may be, as when they came without a column of the rule. */
   List<Mark> doubtful = new ArrayList<>();
 
   /** By site, the last beat in which such an event or a mark came. */
   final Map<String, Long> doubtfulBeats = new HashMap<>(0);
 
   private final Lane lane;
+
+  /** Earlier rows have only events from before the lane's FROM NOW. */
+  private final long firstBeat;
+
   private final Keying keying;
   private final Object2IntOpenHashMap<SentIndex.Chunk> entriesRead = new Object2IntOpenHashMap<>(2);
   private final LongOpenHashSet sampledGrains = new LongOpenHashSet(0);
   private int units;
   private int rows;
 
-  KeyTrace(String key, Lane lane, Keying keying, SentLog log) {
+  KeyTrace(String key, Lane lane, Keying keying, SentLog log, long firstBeat) {
+    this.firstBeat = firstBeat;
     this.key = key;
     this.lane = lane;
     this.keying = keying;
@@ -120,6 +125,9 @@ final class KeyTrace {
 
   private void add(Block row, WorkBudget work) {
     rows++;
+    if (row.beat() < firstBeat) {
+      return;
+    }
     for (Mark mark : row.marks()) {
       if (!key.equals(keying.keyOf(mark))) {
         continue;
@@ -133,10 +141,17 @@ final class KeyTrace {
     }
     for (SentEvent sent : row.events()) {
       if (key.equals(keying.keyOf(sent))) {
-        keep(keying.asRow(sent));
+        if (!isDatedEarlier(sent)) {
+          keep(keying.asRow(sent));
+        }
         test(keying.asRow(sent), row.beat(), work);
       }
     }
+  }
+
+  /** A row does not tell whether such an event was also saved before the FROM NOW, or came late. */
+  private boolean isDatedEarlier(SentEvent sent) {
+    return sent.event().time() < lane.spec().countsFromMs();
   }
 
   private void test(SentEvent sent, long beat, WorkBudget work) {
@@ -144,7 +159,7 @@ final class KeyTrace {
       if (!holds(sent, lane, rule, work)) {
         continue;
       }
-      if (sent.columns().covers(rule.columns())) {
+      if (sent.columns().covers(rule.columns()) && !isDatedEarlier(sent)) {
         tested.add(markOf(sent.event(), key, rule));
       } else {
         doubtful.add(markOf(sent.event(), key, rule));

@@ -170,7 +170,8 @@ public final class UnheardEvents {
     }
     KeyTrace trace =
         lastTrace != null && lastTrace.key.equals(key) ? lastTrace : longTraces.get(key);
-    trace = trace != null ? trace : new KeyTrace(key, context.lane(), keying, log);
+    long firstBeat = context.lane().spec().countsFromMs() / context.beatMs() - SKEW_BEATS;
+    trace = trace != null ? trace : new KeyTrace(key, context.lane(), keying, log, firstBeat);
     trace.readOn(chunks, hash, log);
     trace.standIns.removeIf(it -> hasLoggedAll(it.mark().site(), it.beat()));
     trace.standIns.forEach(it -> standInBeats.merge(it.mark().site(), it.beat(), Math::max));
