@@ -46,7 +46,7 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
     Optional<Held> continued =
         level.allows(FeatureLevel.V12)
             ? continued(held, inForce, rule, fromMs)
-            : predecessor.filter(it -> keepsItsInstant(rule, it, fromMs, Time.MIN_TIME));
+            : predecessor.filter(it -> keepsItsInstant(rule, it, fromMs, Time.MIN_TIME, 0));
     if (continued.isPresent()) {
       return new LaneChoice(OptionalInt.of(continued.get().lane()), continued.get().kept());
     }
@@ -114,7 +114,7 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
                 before ->
                     held.all().stream()
                         .filter(it -> it.lane() == before.lane() && !it.preparing())
-                        .anyMatch(it -> keepsItsInstant(rule, it, fromMs, held.foundedMs())));
+                        .anyMatch(it -> keepsItsInstant(rule, it, fromMs, held.foundedMs(), Time.LATEST_MS)));
     return Shadow.isShadow(rule.name())
         ? whole.min(Comparator.comparing(it -> Shadow.isShadow(it.rule().name())))
         : whole
@@ -122,12 +122,16 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
             .min(Comparator.comparingLong(LaneChoice::countsFromMs));
   }
 
-  /** It does unless its window is longer, and would hold counted events that have expired. */
-  private static boolean keepsItsInstant(Rule rule, Held before, long fromMs, long foundedMs) {
+  /**
+   * It does unless its window is longer, and would hold counted events that have expired.
+   *
+   * @param spareMs for so long the events surely outlast their windows
+   */
+  private static boolean keepsItsInstant(Rule rule, Held before, long fromMs, long foundedMs, long spareMs) {
     long keptMs = before.rule().withinMs();
     return rule.fromNow()
         && before.rule().fromNow()
-        && (rule.withinMs() <= keptMs
+        && (rule.withinMs() <= keptMs + spareMs
             || Math.max(countsFromMs(before), foundedMs) > fromMs - keptMs);
   }
 

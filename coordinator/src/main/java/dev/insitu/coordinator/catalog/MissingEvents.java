@@ -7,7 +7,6 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import java.time.Instant;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a version from becoming live if some site may lack events of its first windows. */
@@ -20,13 +19,16 @@ final class MissingEvents {
    * @param due whether it would otherwise be activated now
    */
   static @Nullable String refusal(EvaluationContext context, LaneRule member, boolean due) {
-    Set<SiteId> lacking = context.allowances().keptFromMs(member).keySet();
+    List<SiteId> lacking =
+        context.allowances().keptFromMs(member).keySet().stream()
+            .filter(site -> !member.rule().fromNow() && !lacksNoMore(context, member, site))
+            .toList();
     if (!lacking.isEmpty()) {
       long readyMs = context.nowMs() + Math.max(0, member.withinMs() - Time.LATEST_MS);
       return reason(
           context,
           member,
-          "some have expired at " + lacking.iterator().next().name(),
+          "some have expired at " + lacking.get(0).name(),
           "after " + Instant.ofEpochSecond(readyMs / 1000));
     }
     if (!due || isKeptEverywhere(context, member)) {
@@ -44,6 +46,18 @@ final class MissingEvents {
             member,
             String.join(", ", silent) + " has not said that it still has them",
             "when all its sites are reachable");
+  }
+
+  /** Whether the version in force lacks the same events, so that a refusal would mend nothing. */
+  private static boolean lacksNoMore(EvaluationContext context, LaneRule member, SiteId site) {
+    return context.lane().members().stream()
+        .anyMatch(
+            other ->
+                !other.isPreparing()
+                    && other.untilMs() == Time.MAX_TIME
+                    && other.rule().name().equals(member.rule().name())
+                    && other.withinMs() >= member.withinMs()
+                    && context.allowances().keptFromMs(other).containsKey(site));
   }
 
   /** A window that is or was in force is one for which all sites of the lane keep their events. */

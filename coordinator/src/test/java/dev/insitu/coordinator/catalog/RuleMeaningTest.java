@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.catalog;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -47,6 +49,16 @@ class RuleMeaningTest {
   }
 
   @Test
+  @ExpectedToFail(value = "The rules of a lane test the same lists.", withExceptions = KnownBug.class)
+  void soDoesOneThatDropsAList() {
+    found(FeatureLevel.V12);
+    long firstMs = put(rule(7, "t IN LIST hot OR t IN LIST cold"));
+    long secondMs = put(rule(7, "t IN LIST hot"));
+
+    KnownBug.breaks(() -> assertThat(secondMs).isEqualTo(firstMs));
+  }
+
+  @Test
   void aShadowTakesItsRulesInstantWhateverShadowCameBefore() {
     found(FeatureLevel.V12);
     long firstMs = put(rule(7, "a > 8"));
@@ -72,6 +84,16 @@ class RuleMeaningTest {
     nowMs += ageDays * DAY_MS;
 
     assertThat(put(rule(14, "a > 8")) < 0).isEqualTo(keeps);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V12, 25, true", "V12, 26, false", "V11, 25, false"})
+  void aWindowMayGrowByTheHourThatItsEventsOutlastIt(FeatureLevel level, int hours, boolean keeps) {
+    found(level);
+    long firstMs = put(rule(1, "a > 8"));
+    nowMs += 30 * DAY_MS;
+
+    assertThat(put(rule(hours, "a > 8").replace("DAYS", "HOURS"))).isEqualTo(keeps ? firstMs : nowMs);
   }
 
   @ParameterizedTest

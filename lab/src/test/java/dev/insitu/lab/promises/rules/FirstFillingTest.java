@@ -1,5 +1,8 @@
 package dev.insitu.lab.promises.rules;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import java.util.Collections;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -92,6 +95,22 @@ class FirstFillingTest {
 
     assertThat(stage.gaps()).extracting(Command.Gap::rule).containsOnly("week");
     KnownBug.breaks(() -> assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+2"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"7 DAYS", "7 DAYS FROM NOW"})
+  void suchARuleGetsADatedGapAndCanStillBeEdited(String window) {
+    Stage stage = new Stage(STREAM + RULE.formatted("week", window, "IN", 3));
+    fillAfterTwoOldCalls(stage);
+    stage.pass(10_000);
+    Command put = new Command.PutRule(RULE.formatted("week", window, "IN", 4), stage.active().nowMs());
+    var unused = stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(20_000);
+    stage.save("s0", Collections.nCopies(4, "+2"), 1, stage.active().nowMs());
+    stage.pass(3_000);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::version).containsExactly(2);
+    assertThat(stage.gaps()).isNotEmpty().allMatch(gap -> gap.fromMs() >= 0);
   }
 
   private static void fillAfterTwoOldCalls(Stage stage) {
