@@ -362,6 +362,12 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The empty key could not be investigated](empty-key-was-refused.md)
 - [Equal events counted twice](events-known-by-their-numbers.md)
 - [An export to a full disk exited with 0](export-to-a-full-disk.md)
+- [A list's first entry discarded a month of events](first-filling-discards-an-archive.md)
+- [A cut-off site skipped a list's first version](site-skipped-a-first-version.md)
+- [Edits of long rules that were refused, or counted anew](edits-of-long-rules.md)
+- [Events from before `FROM NOW` held that rule's matches](held-by-uncounted-events.md)
+- [A later hit was alerted while an earlier version lagged](later-hit-across-a-lagging-version.md)
+- [A shadow's alert was never revised](shadows-alert-was-never-revised.md)
 - [A rule of hours lost its events to its neighbour](first-filling-beside-a-longer-rule.md)
 - [Harmless edits made a `FROM NOW` rule count anew](from-now-counts-anew.md)
 - [A takeover during a long lag logged a needless gap](gap-after-a-forgotten-open-beat.md)

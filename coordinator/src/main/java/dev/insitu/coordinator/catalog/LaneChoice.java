@@ -114,7 +114,10 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
                 before ->
                     held.all().stream()
                         .filter(it -> it.lane() == before.lane() && !it.preparing())
-                        .anyMatch(it -> keepsItsInstant(rule, it, fromMs, held.foundedMs(), Time.LATEST_MS)));
+                        .anyMatch(
+                            it ->
+                                keepsItsInstant(
+                                    rule, it, fromMs, held.foundedMs(), Time.LATEST_MS)));
     return Shadow.isShadow(rule.name())
         ? whole.min(Comparator.comparing(it -> Shadow.isShadow(it.rule().name())))
         : whole
@@ -127,7 +130,8 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
    *
    * @param spareMs for so long the events surely outlast their windows
    */
-  private static boolean keepsItsInstant(Rule rule, Held before, long fromMs, long foundedMs, long spareMs) {
+  private static boolean keepsItsInstant(
+      Rule rule, Held before, long fromMs, long foundedMs, long spareMs) {
     long keptMs = before.rule().withinMs();
     return rule.fromNow()
         && before.rule().fromNow()

@@ -46,8 +46,7 @@ public final class ExpiredEventGaps {
     long begunMs = Math.min(alertLog.begunMs(site.name()), keptFromMs);
     // A cluster's first rules are in force from the beginning of time.
     long fromMs = Math.max(rule.fromMs(), Math.max(0, begunMs - Time.EVALUATED_MS));
-    Command.Gap gap =
-        new Command.Gap(site.name(), fromMs, untilMs, nowMs, rule.rule().name());
+    Command.Gap gap = new Command.Gap(site.name(), fromMs, untilMs, nowMs, rule.rule().name());
     if (!rule.isPreparing()
         && untilMs > Math.max(rule.fromMs(), nowMs - Time.KEPT_MS)
         && !alertLog.hasRuleGap(gap)) {

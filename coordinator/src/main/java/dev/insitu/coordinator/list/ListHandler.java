@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.list;
 
-import dev.insitu.protocol.proto.FirstFilling;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
@@ -21,6 +20,7 @@ import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
+import dev.insitu.protocol.proto.FirstFilling;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHeld;
@@ -88,9 +88,7 @@ public final class ListHandler implements StateHandler {
     router.on(
         CommandBody.KindCase.NOTE_LISTS_HELD,
         (batch, body) ->
-            body.getNoteListsHeld()
-                .getHeldList()
-                .forEach(held -> noteHeld(batch, held)));
+            body.getNoteListsHeld().getHeldList().forEach(held -> noteHeld(batch, held)));
   }
 
   private void noteHeld(Batch batch, ListHeld held) {
@@ -270,7 +268,11 @@ public final class ListHandler implements StateHandler {
         commit.hasEditedMs()
             ? uneditedAfter(head, commit.getAtMs(), commit.getEditedMs())
             : versionAfter(head, commit.getAtMs());
-    publish(batch, next.setBaseVersion(version), version, FirstFilling.newBuilder().setUpload(next.getBase()));
+    publish(
+        batch,
+        next.setBaseVersion(version),
+        version,
+        FirstFilling.newBuilder().setUpload(next.getBase()));
   }
 
   /** Drops an upload's whole list and its difference. */

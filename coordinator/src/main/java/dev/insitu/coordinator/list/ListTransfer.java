@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.list;
 
-import dev.insitu.protocol.proto.ListEntry;
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;

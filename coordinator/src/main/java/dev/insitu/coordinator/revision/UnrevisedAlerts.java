@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.revision;
 
-import dev.insitu.rules.Shadow;
 import static dev.insitu.coordinator.log.KeyValueStore.Table.UNREVISED;
 
 import dev.insitu.coordinator.alerts.AlertPage;
@@ -11,6 +10,7 @@ import dev.insitu.coordinator.log.Rows;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Shadow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.settle.DueWindows;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.gaps.DeletedRuleGaps;
@@ -11,6 +10,7 @@ import dev.insitu.coordinator.pending.ListedWindows;
 import dev.insitu.coordinator.pending.PendingLister;
 import dev.insitu.coordinator.pull.LargeKeyTransfer;
 import dev.insitu.coordinator.pull.RequestRound;
+import dev.insitu.coordinator.settle.DueWindows;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.coordinator.state.Span;

@@ -246,7 +246,8 @@ final class ShardProcessor {
     }
     scheduler.add(WorkClass.LIVE, queries::hasDue, () -> STEP_UNITS * queries.advanceNext());
 
-    revisions.forEach(it -> scheduler.add(WorkClass.OVERDUE, it::hasDue, () -> step(it::advanceNext)));
+    revisions.forEach(
+        it -> scheduler.add(WorkClass.OVERDUE, it::hasDue, () -> step(it::advanceNext)));
     scheduler.add(WorkClass.OVERDUE, this::hasUnlisted, this::listNext);
     scheduler.addScan(
         WorkClass.OVERDUE, STEP_UNITS, () -> absentScan.advance(coverage, environment.memory()));
@@ -338,7 +339,8 @@ final class ShardProcessor {
   }
 
   Shard.Interest interest() {
-    boolean waits = !queries.isIdle() || !revisions.stream().allMatch(Revisions::isIdle) || !listed.isLogged();
+    boolean waits =
+        !queries.isIdle() || !revisions.stream().allMatch(Revisions::isIdle) || !listed.isLogged();
 
     for (LaneEvaluator lane : evaluators.values()) {
       if (lane.hasProposals() || queries.hasPages()) {

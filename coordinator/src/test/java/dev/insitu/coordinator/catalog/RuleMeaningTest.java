@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.catalog;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -14,11 +12,13 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Harmless edits, shadows and new columns change neither what a rule counts nor what it says. */
 class RuleMeaningTest {
@@ -49,7 +49,9 @@ class RuleMeaningTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The rules of a lane test the same lists.", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "The rules of a lane test the same lists.",
+      withExceptions = KnownBug.class)
   void soDoesOneThatDropsAList() {
     found(FeatureLevel.V12);
     long firstMs = put(rule(7, "t IN LIST hot OR t IN LIST cold"));
@@ -93,7 +95,8 @@ class RuleMeaningTest {
     long firstMs = put(rule(1, "a > 8"));
     nowMs += 30 * DAY_MS;
 
-    assertThat(put(rule(hours, "a > 8").replace("DAYS", "HOURS"))).isEqualTo(keeps ? firstMs : nowMs);
+    assertThat(put(rule(hours, "a > 8").replace("DAYS", "HOURS")))
+        .isEqualTo(keeps ? firstMs : nowMs);
   }
 
   @ParameterizedTest

@@ -1,7 +1,5 @@
 package dev.insitu.protocol.catalog;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Projection;
@@ -12,7 +10,9 @@ import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.List;
 
 /**
  * What sites archive for a long lane: the events that are relevant to one rule, with the columns

@@ -400,7 +400,8 @@ public final class Archive {
 
   /** An event that has expired here, or is still to be taken, is not lacking. */
   boolean lacks(ArchiveSample sample) {
-    return reselection == null && sample.seq() < Math.max(resumeSeq, owner.recent.firstSeq())
+    return reselection == null
+        && sample.seq() < Math.max(resumeSeq, owner.recent.firstSeq())
         && sample.savedAtMs() >= floorMs
         && row(sample.seq()) == null;
   }

@@ -40,10 +40,10 @@ final class ArchivedRows {
 
   private int[] byName(BitSet some) {
     return some.stream()
-            .boxed()
-            .sorted(Comparator.comparing(this::nameOf))
-            .mapToInt(it -> it)
-            .toArray();
+        .boxed()
+        .sorted(Comparator.comparing(this::nameOf))
+        .mapToInt(it -> it)
+        .toArray();
   }
 
   /** Names what is kept. Other events pass a test of a list once that has been filled. */
@@ -98,7 +98,8 @@ final class ArchivedRows {
     for (int i = 0; in.hasMore(); i++) {
       values.set(lookedUp[i], in.readValue());
     }
-    Event answered = lists.answeringRow(stream, 0, new Event(event.time(), site, List.copyOf(values)));
+    Event answered =
+        lists.answeringRow(stream, 0, new Event(event.time(), site, List.copyOf(values)));
     for (int position : positions) {
       ListTest test = stream.columns().get(position).test();
       if (test != null && test.list().equals(list)) {

@@ -83,7 +83,8 @@ public final class Archives {
   }
 
   /** Looks for the archive that the same selection had until one of its lists was filled. */
-  private void beginReselection(Archive archive, ArchivedRows rows, List<String> filled, long nowMs) {
+  private void beginReselection(
+      Archive archive, ArchivedRows rows, List<String> filled, long nowMs) {
     for (String list : filled) {
       Archive source =
           archives.get(rows.digest(filled.stream().filter(other -> !other.equals(list)).toList()));

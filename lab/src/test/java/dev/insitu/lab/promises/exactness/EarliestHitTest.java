@@ -1,7 +1,5 @@
 package dev.insitu.lab.promises.exactness;
 
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.cartesian.CartesianTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -12,8 +10,10 @@ import dev.insitu.protocol.message.Request;
 import dev.insitu.site.WorkLimits;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** Under QUIET a key's earliest hit is alerted, also if its events come along with an answer. */
 class EarliestHitTest {

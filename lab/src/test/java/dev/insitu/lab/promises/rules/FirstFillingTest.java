@@ -1,16 +1,15 @@
 package dev.insitu.lab.promises.rules;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.Collections;
-import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.ListUploads;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.testing.KnownBug;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -19,6 +18,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long rules whose list gets its first entries after the sites' logs would have been trimmed. */
@@ -73,7 +73,9 @@ class FirstFillingTest {
   @Test
   void soDoesOneThatReadsTheColumnOnlyToLookItUp() {
     Stage stage =
-        new Stage(STREAM + RULE.formatted("week", "7 DAYS", "NOT IN", 5).replace("PARTITION BY caller", ""));
+        new Stage(
+            STREAM
+                + RULE.formatted("week", "7 DAYS", "NOT IN", 5).replace("PARTITION BY caller", ""));
     fillAfterTwoOldCalls(stage);
     stage.call("s1", 3, 1);
     stage.pass(40_000);
@@ -94,7 +96,8 @@ class FirstFillingTest {
     callAgain(stage);
 
     assertThat(stage.gaps()).extracting(Command.Gap::rule).containsOnly("week");
-    KnownBug.breaks(() -> assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+2"));
+    KnownBug.breaks(
+        () -> assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+2"));
   }
 
   @ParameterizedTest
@@ -103,7 +106,8 @@ class FirstFillingTest {
     Stage stage = new Stage(STREAM + RULE.formatted("week", window, "IN", 3));
     fillAfterTwoOldCalls(stage);
     stage.pass(10_000);
-    Command put = new Command.PutRule(RULE.formatted("week", window, "IN", 4), stage.active().nowMs());
+    Command put =
+        new Command.PutRule(RULE.formatted("week", window, "IN", 4), stage.active().nowMs());
     var unused = stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
     stage.pass(20_000);
     stage.save("s0", Collections.nCopies(4, "+2"), 1, stage.active().nowMs());

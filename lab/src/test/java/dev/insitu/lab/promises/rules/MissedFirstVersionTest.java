@@ -21,7 +21,8 @@ class MissedFirstVersionTest {
 
   private final Stage stage =
       new Stage(
-          "CREATE LIST hot;" + Stage.RULES.replace("WHERE premium", "WHERE premium AND caller IN LIST hot"));
+          "CREATE LIST hot;"
+              + Stage.RULES.replace("WHERE premium", "WHERE premium AND caller IN LIST hot"));
 
   @CartesianTest
   void thatSiteTestsThemAgainstTheFirstVersionToo(

@@ -1,10 +1,8 @@
 package dev.insitu.lab.promises.rules;
 
-import static org.assertj.core.api.Assertions.within;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.lab.promises.Stage;
@@ -15,6 +13,8 @@ import dev.insitu.rules.Shadow;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A shadow with a lower threshold runs beside its rule, through faults. */
 class ShadowTest {
