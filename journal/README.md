@@ -477,6 +477,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The list of promises](list-of-promises.md), and [how each has fared](promises.md)
 - [Checks that excused more than the promises do](strict-checks.md)
 - [The ordeal missed bugs at the limits of a report](auditing-the-invariant.md)
+- [The ordeal found none of the testers' wrong alerts](ordeal-mixes-features.md)
 - [What the fixes since 6c9dd5b cost in bytes](cost-of-the-fixes.md)
 - [The checker let a slow site be named for an old rule](checker-excused-a-slow-site.md)
 - The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [rationed lookups](rationed-lookups.md), [a forecast of lookups that failed](forecast-of-lookups.md), [live keys during a load](live-keys-during-a-load.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
