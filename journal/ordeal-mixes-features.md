@@ -28,7 +28,7 @@ A forged push can repeat a number, so the three tests with a lying site name it 
 | An event replaces an equal one. | 2000000000002 | `CoordinatorAudit`, and an alert's count |
 | An archived event counts twice. | 960710010032 with `--apart`; two long mixed runs missed it | `CoordinatorAudit` |
 | A revision takes a stale finding. | 2000000000008 | a wrong probability |
-| A catch-up skips a weightless step. | **None of the six that we tried,** though two of them once did | only `WeightlessEventsTest` |
+| A catch-up skips a weightless step. | **None of the 16 that we tried,** though two of them once did | **Nothing.** `WeightlessEventsTest` passes with it too, so `tools/planted-bugs` reports it as missed. |
 
 `MixedKeys` was written with those bugs in mind, so this says little about others.
 
@@ -40,3 +40,6 @@ A forged push can repeat a number, so the three tests with a lying site name it 
 - Seed 990000000127 ends before its load does. With 400 s of calm in place of 75 its missing alerts all come.
 - A restore in the ordeal loses no change of a rule or list, since the checker can't merge two histories of those.
 - In one mixed run, `CommittedRules` gave a version the number 17 and the cluster gave it 2, so its alert was called false. That class replays the log one command at a time, which may be why. It is not traced.
+- Seed 2000000003305 lists a pending window with too high a probability. It is not traced.
+- Seed 2000000003303 has tiny limits, and ends with 27 alerts missing while others are three minutes late. We did not see whether they come.
+- Seed 2000000001304 is said to miss a match. That window lost an event, and ends before the instant 0, at which a gap begins. Only the simulator has such times.
