@@ -8,4 +8,4 @@
 
 **Test.** `WideKeyStatusTest`.
 
-**What is left.** On crowded cores the tester's case still gets 503, [after a takeover](busy-coordinator-loses-its-role.md#what-is-left). Keys that the site has not spoken of still get 503 meanwhile, just as [their alerts wait](starved-sites.md#what-is-left).
+**What is left.** The tester's case still got 503 in all five runs on real processes, on crowded cores. Two [had a takeover](busy-coordinator-loses-its-role.md#what-is-left), and we have not traced the 503 itself. Keys that the site has not spoken of still get 503 meanwhile, just as [their alerts wait](starved-sites.md#what-is-left).
