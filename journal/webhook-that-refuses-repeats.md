@@ -10,13 +10,13 @@ A tester (a model) found it by reading. After a failover, each repeat stayed set
 
 ## Fix
 
-Once the receiver has accepted a record, that is posted again. Only if it gets 409 do the records that were set aside before it, and get 409 once more, count as delivered. Nothing is remembered of this, so a receiver that later answers 409 to all loses nothing.
+If over 500 are set aside, a record that the receiver has just accepted is posted again. If that gets 409, the oldest possible repeats that get 409 once more count as delivered, until 500 are left.
 Possible repeats may exceed the 1,000 in memory, while the noted progress stays before them.
 
-## Cost
+## What is left
 
-One more repeat after a 409. The lag shows until the next record is raised.
+The others stay set aside, and count as lag. We tried giving up all of them, but a tester (a model) showed that a receiver which locks a key answers in the same way, and it lost an alert.
 
 ## Test
 
-`WebhookTest.aReceiverThatAnswersEachRepeatWith409HasNoneSetAsideForGood`.
+`WebhookTest.repeatsThatGet409DoNotFillTheListOfThoseSetAside` and `aFewRecordsThatGet409AreNeverGivenUp`. `repeatsThatGet409AreNoLag` is expected to fail.

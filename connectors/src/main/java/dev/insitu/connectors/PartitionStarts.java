@@ -154,7 +154,7 @@ final class PartitionStarts {
         search.isExact() ? search.offset(extent.end()) : offsetAt(extent, trail.newestMs() + 1);
     extent
         .backlog()
-        .goTo(search.offset(extent.end()), search.trailThere(), own.newestMs() > 0 ? firstNew : 0);
+        .goTo(search.offset(extent.end()), trailThere(search), own.newestMs() > 0 ? firstNew : 0);
     tell(extent, search, "has gone back in time");
   }
 
@@ -172,10 +172,14 @@ final class PartitionStarts {
     if (!search.hasFoundAny()) {
       backlog.watchFor(elsewhere, extent.end());
     } else if (isAhead || elsewhere.newestMs() > backlog.trail().newestMs()) {
-      ReadTrail there = isAhead ? search.trailThere() : search.trailThere().withoutMarks();
+      ReadTrail there = isAhead ? trailThere(search) : trailThere(search).withoutMarks();
       backlog.goTo(Math.max(offset, backlog.bookmark()), there, Long.MAX_VALUE);
       tell(extent, search, "mirrors a topic that it has read");
     }
+  }
+
+  private ReadTrail trailThere(TrailSearch search) {
+    return search.trailThere().doubtingNothingAfter(nowMs);
   }
 
   private void tell(Extent extent, TrailSearch search, String finding) {

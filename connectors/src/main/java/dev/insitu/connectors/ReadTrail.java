@@ -118,7 +118,17 @@ record ReadTrail(List<Mark> marks, long newestMs, long doubtedUntilMs) {
   }
 
   boolean doubts(ConsumerRecord<?, ?> record, long nowMs) {
-    return hasDoubt(nowMs) && record.timestamp() <= doubtedUntilMs;
+    boolean isAhead = record.timestamp() > nowMs && record.timestamp() <= newestMs && isAhead(nowMs);
+    return hasDoubt(nowMs) && (record.timestamp() <= doubtedUntilMs || isAhead);
+  }
+
+  private boolean isAhead(long nowMs) {
+    return newestMs > nowMs + Time.EARLIEST_MS;
+  }
+
+  /** A timestamp from the future casts no doubt on what right clocks stamp from now on. */
+  ReadTrail doubtingNothingAfter(long nowMs) {
+    return isAhead(nowMs) ? new ReadTrail(marks, newestMs, Math.min(doubtedUntilMs, nowMs)) : this;
   }
 
   /** A doubt ends once all that it is about is too old to be saved. */

@@ -41,8 +41,8 @@ final class TrailSearch {
     last = last.next(record);
     for (int i = 0; !hasFoundAny() && i < marks.size(); i++) {
       if (last.isSameRecordAs(marks.get(i))) {
-        // Whatever their timestamps say, those before it are the ones read, or are as old as it.
-        if (last.equals(marks.get(i)) || last.timeMs() < trail.newestMs() - Time.LATEST_MS) {
+        // Whatever their timestamps say, the chain shows that those before it were read.
+        if (last.equals(marks.get(i))) {
           firstUnproven = Long.MAX_VALUE;
         }
         last = marks.get(i);

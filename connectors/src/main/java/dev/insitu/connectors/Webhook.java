@@ -78,7 +78,7 @@ public final class Webhook implements Connector {
   /** How often in a row the record at the offset has been refused. */
   private int refusals;
 
-  private boolean hadConflict;
+  private long lastPossibleRepeat = -1;
 
   private final NavigableSet<Long> setAside = new TreeSet<>();
 
@@ -138,9 +138,7 @@ public final class Webhook implements Connector {
 
   /** Asks by posting once more a record that the receiver has just accepted. */
   private boolean conflictMeansRepeat(AlertPage.Item accepted) throws IOException {
-    boolean means = hadConflict && !setAside.isEmpty() && post(accepted) == CONFLICT;
-    hadConflict = false;
-    return means;
+    return lastPossibleRepeat >= 0 && setAside.size() > MOST_SET_ASIDE / 2 && post(accepted) == CONFLICT;
   }
 
   private void noteProgress() throws ExecutionException, InterruptedException {
@@ -202,6 +200,7 @@ public final class Webhook implements Connector {
             "The webhook keeps answering {} to the record at offset {}. It is posted again and again, but later ones no longer wait for it",
             status,
             offset);
+        lastPossibleRepeat = mayBeRepeat ? offset : lastPossibleRepeat;
         setAside.add(offset++);
         refusals = 0;
       }
@@ -220,8 +219,10 @@ public final class Webhook implements Connector {
     boolean anyAccepted = false;
     Long refused = setAside.ceiling(0L);
     while (refused != null && assignment.lasts()) {
+      // A 409 may always mean "not now", so only possible repeats that crowd the list are given up.
+      boolean mayGo = refused <= lastPossibleRepeat && setAside.size() > MOST_SET_ASIDE / 2;
+      boolean accepted = postAgain(refused, assignment, conflictMeansRepeat && mayGo);
       // The first success may mean that the receiver is mended, and can take the earlier ones too.
-      boolean accepted = postAgain(refused, assignment, conflictMeansRepeat);
       refused = setAside.ceiling(accepted && !anyAccepted ? 0 : refused + 1);
       anyAccepted |= accepted;
     }
@@ -286,8 +287,6 @@ public final class Webhook implements Connector {
 
   /** Returns the status of the answer. */
   private int post(AlertPage.Item item) throws IOException {
-    int status = client.post(cloudEvent(item.offset(), item.record()).toString());
-    hadConflict |= status == CONFLICT;
-    return status;
+    return client.post(cloudEvent(item.offset(), item.record()).toString());
   }
 }

@@ -60,14 +60,14 @@ class TrailSearchTest {
     }
   }
 
-  /** Each record is read as it is written, for up to three hours. */
+  /** Each record is read as it is written, for up to three hours, or one if the clocks differ. */
   @Test
   void aWholeMirrorIsKnownThoughSomeOrAllProducersHaveFastClocks() {
     for (int seed = 0; seed < 1_000; seed++) {
       Random random = new Random(seed);
       long fastMs = List.of(300_000L, 7_200_000L, 400 * 86_400_000L).get(seed % 3);
       double fastShare = List.of(1.0, 0.9, 0.5, 0.02).get(seed % 4);
-      int read = 1 + random.nextInt(random.nextBoolean() ? 30 : 2_000);
+      int read = 1 + random.nextInt(random.nextBoolean() ? 30 : fastShare < 1 ? 700 : 2_000);
       List<Written> written = new ArrayList<>();
       for (int id = 0; id < read + 5; id++) {
         long aheadMs = random.nextDouble() < fastShare ? fastMs : 0;
@@ -88,6 +88,28 @@ class TrailSearchTest {
       assertThat(search.isExact()).as("seed %d", seed).isTrue();
       assertThat(search.offset(records.size())).as("seed %d", seed).isEqualTo(read);
     }
+  }
+
+  @Test
+  void aStandbysOwnRecordIsNotPassedOverIfOldMirroredOnesFollowIt() {
+    List<Written> read = List.of(new Written(0, NOW_MS - 5_000_000), new Written(1, NOW_MS - 9));
+    TrailSearch search = new TrailSearch(trailOf(read, new Random(0)));
+    recordsOf(List.of(new Written(2, NOW_MS), read.get(0), read.get(1))).forEach(search::visit);
+
+    assertThat(search.offset(3)).isZero();
+  }
+
+  @Test
+  void oneTimestampFromTheFutureCastsNoDoubtOnNewRecords() {
+    Written old = new Written(0, NOW_MS - 900_000);
+    Written stray = new Written(1, NOW_MS + 86_400_000);
+    TrailSearch search = new TrailSearch(trailOf(List.of(old, stray), new Random(0)));
+    recordsOf(List.of(old)).forEach(search::visit);
+    ReadTrail there = search.trailThere().doubtingNothingAfter(NOW_MS);
+
+    assertThat(recordsOf(List.of(old, stray, new Written(2, NOW_MS + 5))))
+        .map(record -> there.doubts(record, NOW_MS + 9))
+        .containsExactly(true, true, false);
   }
 
   private static ReadTrail trailOf(List<Written> read, Random random) {
