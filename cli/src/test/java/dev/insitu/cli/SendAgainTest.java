@@ -1,5 +1,7 @@
 package dev.insitu.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.Value;
@@ -175,5 +177,28 @@ class SendAgainTest extends SendFixture {
     }
 
     assertThat(site.numbers()).hasSize(2 * (20 + 12));
+  }
+
+  @Test
+  void oldRowsThatLieThinlyAmongNewOnesAreNotSavedAgain() throws IOException {
+    Path file = append("a.csv", HEADER + rows(0, 6));
+    site.send(file);
+    StringBuilder text = new StringBuilder(HEADER);
+    for (int old = 0; old < 6; old++) {
+      text.append(rows(6 + 3_000 * old, 6 + 3_000 * (old + 1))).append(rows(old, old + 1));
+    }
+    site.send(Files.writeString(file, text));
+
+    assertThat(site.numbers()).isEqualTo(upTo(18_006));
+  }
+
+  @Test
+  @ExpectedToFail(value = "a file is known only by its path or its first row", withExceptions = KnownBug.class)
+  void aFileWithAnotherNameAndAnotherFirstRowIsSavedOnce() throws IOException {
+    site.send(append("a.csv", HEADER + rows(0, 20)));
+    site.send(append("b.csv", HEADER + rows(1, 21)));
+
+    assertThat(site.numbers()).containsAll(upTo(21));
+    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
   }
 }

@@ -1,5 +1,7 @@
 package dev.insitu.cli;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.insitu.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -280,6 +282,29 @@ class WatchTest extends SendFixture {
     Files.move(file, in.resolve("a.csv.1"));
 
     assertSaved(70);
+  }
+
+  @Test
+  @ExpectedToFail(value = "it can't be told from a copy", withExceptions = KnownBug.class)
+  void aNewFileWithoutTimesThatHasAnothersLinesIsSaved() throws Exception {
+    watch(NEVER_SECONDS);
+    append("a.csv", "n\n0\n");
+    assertSaved(1);
+    append("b.csv", "n\n0\n");
+    awaitRound();
+
+    KnownBug.breaks(() -> assertThat(site.numbers()).filteredOn(n -> n == 0).hasSize(2));
+  }
+
+  @Test
+  @ExpectedToFail(value = "--watch does not know the cut rows of a send", withExceptions = KnownBug.class)
+  void aRowThatWasSentByHandBeforeItWasFinishedIsNotSavedAgain() throws Exception {
+    site.send(append("a.csv", HEADER + rows(0, 2).strip()));
+    append("a.csv", "0\n");
+    watch(NEVER_SECONDS);
+    awaitRound();
+
+    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotContain(10));
   }
 
   private void export(String text) throws IOException {

@@ -1,5 +1,7 @@
 package dev.insitu.cli.events;
 
+import java.util.function.Consumer;
+import java.util.Optional;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.FileFormOptions;
 import dev.insitu.cli.Output;
@@ -135,7 +137,8 @@ public final class SendCommand implements Callable<Integer> {
         tally.begin(Lines.nameOf(file));
         try (EventFile rows = EventFile.open(open(file), stream, form, output::note);
             Progress progress = new Progress("send", sizeOf(file, rows) >> 20, " MB")) {
-          send(rows, pathOf(file), maker, sent, tally, progress);
+          Shipment.Lookahead lookahead = visitor -> lookAhead(file, stream, form, maker, visitor);
+          send(rows, pathOf(file), lookahead, maker, sent, tally, progress);
         }
       }
     } catch (IOException | RuntimeException thrown) {
@@ -159,7 +162,7 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private void send(
-      EventFile rows, String path, RowMaker maker, SentFiles sent, Tally tally, Progress progress)
+      EventFile rows, String path, Shipment.Lookahead lookahead, RowMaker maker, SentFiles sent, Tally tally, Progress progress)
       throws IOException, InterruptedException {
     maker.checkHeader(rows);
     String header = RowMaker.headerOf(rows);
@@ -167,6 +170,7 @@ public final class SendCommand implements Callable<Integer> {
     Shipment shipment =
         new Shipment(rows.lines().source(), maker.sites(), header, null, tally, output::note)
             .remembering(sent, path, top);
+    shipment.allow(lookahead);
     Map<Long, SentFiles.UnendedRow> unended = Map.of();
     long rowBefore = 0;
     for (long characters = 0; ; characters += rows.written().length() + 1) {
@@ -200,6 +204,24 @@ public final class SendCommand implements Callable<Integer> {
       }
     }
     shipment.flush();
+  }
+
+  /** A pipe shows no rows, as they leave before it ends. */
+  private static void lookAhead(Path file, Schema stream, FileForm form, RowMaker maker, Consumer<Row> visitor) throws IOException {
+    if (!Lines.isRereadable(file)) {
+      return;
+    }
+    try (EventFile rows = EventFile.open(Lines.open(file), stream, form, note -> {})) {
+      while (FileStart.advanceToGoodRow(rows)) {
+        try {
+          Optional.ofNullable(maker.of(rows)).filter(Row::timed).ifPresent(visitor);
+        } catch (TraceException.BadRow bad) {
+          // It is told of when its turn comes.
+        }
+      }
+    } catch (TraceException damaged) {
+      // So is this, after the sound rows before it have left.
+    }
   }
 
   private void noteIfUntimed(Row row, EventFile rows) {

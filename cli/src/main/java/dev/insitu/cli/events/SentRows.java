@@ -28,6 +28,9 @@ final class SentRows {
   private static final int SAMPLE_STRIDE = 256;
   private static final int MANY_ROWS = 100;
 
+  /** Up to so many rows are all in the sample, as they may lie thinly among a file's new ones. */
+  private static final int FEW_ROWS = 20_000;
+
   /** A batch of an earlier sending. */
   private static final class Earlier {
     final BatchLog.Entry entry;
@@ -96,12 +99,21 @@ final class SentRows {
       }
     }
     return samePath
-        || ((isFirst || rows.stream().anyMatch(held -> sampleOfPath.contains(held.fingerprint())))
+        || ((isFirst || hasRowOfPath(rows))
             && sharesMostRows(rows));
   }
 
   private List<Sending> ofStream() {
     return files.all().stream().filter(it -> !top.isForOtherStreamThan(it.origin())).toList();
+  }
+
+  /** Whether one of these rows is known to have been sent from the path, if only by chance. */
+  boolean hasRowOfPath(List<Held> rows) {
+    return rows.stream().anyMatch(held -> held.isTelling() && sampleOfPath.contains(held.fingerprint()));
+  }
+
+  LongSet sampleOfPath() {
+    return sampleOfPath;
   }
 
   void adoptPath() {
@@ -182,13 +194,14 @@ final class SentRows {
   /** Most of these rows, most of one batch, or the last of many, with which the old ones begin. */
   private boolean sharesMostRows(List<Held> rows) throws IOException {
     Long2IntOpenHashMap unmatched = countsOf(rows);
+    boolean areFew = ofPath.stream().mapToLong(BatchLog.Entry::count).sum() <= FEW_ROWS;
     int sharedInAll = 0;
     for (BatchLog.Entry batch : ofPath) {
       int shared = 0;
       for (LongBuffer sent = batch.rows(); sent.hasRemaining(); ) {
         long row = sent.get();
         shared += takeOne(unmatched, row) ? 1 : 0;
-        if (sent.position() % SAMPLE_STRIDE == 1 || !sent.hasRemaining()) {
+        if (areFew || sent.position() % SAMPLE_STRIDE == 1 || !sent.hasRemaining()) {
           sampleOfPath.add(row);
         }
       }

@@ -1,5 +1,7 @@
 package dev.insitu.cli.events;
 
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.events.Destination.Held;
@@ -43,6 +45,11 @@ final class Shipment {
     void onRejected(Reject reject) throws IOException;
   }
 
+  /** Reads the whole file once more. */
+  interface Lookahead {
+    void forEachTimedRow(Consumer<Row> visitor) throws IOException;
+  }
+
   private final String source;
   private final Sites sites;
   private final String header;
@@ -63,6 +70,7 @@ final class Shipment {
   private long heldCharacters;
   private int heldRows;
   private boolean sentBefore;
+  private @Nullable Lookahead lookahead;
 
   /**
    * @param parcel null for a file, which stops at a row that a site refuses for more than its age.
@@ -92,6 +100,11 @@ final class Shipment {
     this.top = top;
     this.path = path;
     return this;
+  }
+
+  /** Lets it find out whether a few old rows are there by chance, before it sends them. */
+  void allow(Lookahead file) {
+    lookahead = file;
   }
 
   /** Adds a row that is known by its place in the parcel. */
@@ -139,6 +152,10 @@ final class Shipment {
     for (Destination to : destinations.values()) {
       sentBefore |= isLogged(to) && to.sent.recognizesPath(to.rows);
     }
+    if (!sentBefore && lookahead != null && destinations.values().stream().anyMatch(to -> to.sent.hasRowOfPath(to.rows))) {
+      sentBefore = sharesRowsWithPath(lookahead);
+      lookahead = null;
+    }
     for (Destination to : destinations.values()) {
       if (sentBefore) {
         to.sent.adoptPath();
@@ -153,6 +170,14 @@ final class Shipment {
     }
     heldRows = 0;
     heldCharacters = 0;
+  }
+
+  private boolean sharesRowsWithPath(Lookahead file) throws IOException {
+    LongSet unseen = new LongOpenHashSet();
+    destinations.values().forEach(to -> unseen.addAll(to.sent.sampleOfPath()));
+    long sampled = unseen.size();
+    file.forEachTimedRow(row -> unseen.remove(row.fingerprint()));
+    return Likeness.isTelling(sampled - unseen.size(), sampled);
   }
 
   private boolean isLogged(Destination to) {

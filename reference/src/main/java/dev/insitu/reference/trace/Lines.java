@@ -61,6 +61,7 @@ public final class Lines implements Closeable {
   private boolean followed;
   private boolean growing;
   private boolean endsWithinGzip;
+  private boolean endsWithinCharacter;
   private boolean beginsWithZeros;
 
   /** It is thrown only when the lines before it have been taken. */
@@ -319,12 +320,13 @@ public final class Lines implements Closeable {
   private boolean fill() {
     position = 0;
     limit = 0;
-    if (failure != null || endsWithinGzip) {
+    if (failure != null || endsWithinGzip || endsWithinCharacter) {
       return false;
     }
     try {
       limit = Math.max(0, text.read(buffer));
     } catch (TextFile.Malformed malformed) {
+      endsWithinCharacter = malformed.isCutShort() && !growing;
       if (!malformed.isCutShort() || (!growing && flaw == null)) {
         flaw = malformed.reason();
         buffer[limit++] = '\ufffd';
