@@ -447,6 +447,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A copy of a followed file was saved again](copy-of-a-followed-file.md)
 - [An export with a new title was saved again](export-with-a-new-title.md)
 - [A file that was sent again had its rows doubled](file-sent-again.md)
+- [Old rows that lay thinly among new ones were sent again](old-rows-among-many-new-ones.md)
+- [A file that ends within a character had no end](file-that-ends-within-a-character.md)
 - [A file of several sites was doubled under a new name](file-of-several-sites.md)
 - [A file that was sent to a second stream was not saved](file-sent-to-a-second-stream.md)
 - [A half-written last row was saved twice after a rotation](cut-row-after-a-rotation.md)
