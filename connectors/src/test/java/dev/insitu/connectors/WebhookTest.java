@@ -201,7 +201,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private void failOverWithRefusedRepeats(int repeats) throws Exception {
     coordinator.publish(Collections.nCopies(repeats - 3, new Command.Gap("s0", 1, 2, 3)));
     statusOfOffset = offset -> offset < repeats || accepted.contains(offset) ? 409 : 200;
-    checks = 3 * repeats + CHECKS;
+    checks = 2 * repeats + CHECKS;
     run(webhook());
 
     assertThat(accepted).containsExactly(repeats);
