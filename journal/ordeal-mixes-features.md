@@ -28,7 +28,7 @@ A forged push can repeat a number, so the three tests with a lying site name it 
 | An event replaces an equal one. | 2000000000002 | `CoordinatorAudit`, and an alert's count |
 | An archived event counts twice. | 960710010032 with `--apart`; two long mixed runs missed it | `CoordinatorAudit` |
 | A revision takes a stale finding. | 2000000000008 | a wrong probability |
-| A catch-up skips a weightless step. | **None of the 16 that we tried,** though two of them once did | **Nothing.** `WeightlessEventsTest` passes with it too, so `tools/planted-bugs` reports it as missed. |
+| A catch-up skips a weightless step. | 960610020233 | `InvariantAudit` |
 
 `MixedKeys` was written with those bugs in mind, so this says little about others.
 
