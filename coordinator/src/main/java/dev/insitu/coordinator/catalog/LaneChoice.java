@@ -117,7 +117,11 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
                         .anyMatch(
                             it ->
                                 keepsItsInstant(
-                                    rule, it, fromMs, held.foundedMs(), Time.LATEST_MS)));
+                                    rule,
+                                    it,
+                                    fromMs,
+                                    held.foundedMs(),
+                                    spareMs(held, before, rule))));
     return Shadow.isShadow(rule.name())
         ? whole.min(Comparator.comparing(it -> Shadow.isShadow(it.rule().name())))
         : whole
@@ -137,6 +141,17 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
         && before.rule().fromNow()
         && (rule.withinMs() <= keptMs + spareMs
             || Math.max(countsFromMs(before), foundedMs) > fromMs - keptMs);
+  }
+
+  /**
+   * A window that has lately grown has used the spare hour. Its last version is then still held.
+   */
+  private static long spareMs(HeldRules held, Held before, Rule rule) {
+    boolean isLeft =
+        held.all().stream()
+            .filter(it -> it.lane() == before.lane() && !it.preparing())
+            .allMatch(it -> rule.withinMs() <= it.rule().withinMs() + Time.LATEST_MS);
+    return isLeft ? Time.LATEST_MS : 0;
   }
 
   private static long countsFromMs(Held held) {

@@ -61,6 +61,16 @@ class RuleMeaningTest {
   }
 
   @Test
+  void aWindowGrowsByTheSpareHourOnlyOnce() {
+    found(FeatureLevel.V12);
+    put(rule(1, "a > 8"));
+    nowMs += 30 * DAY_MS;
+    put(rule(25, "a > 8").replace("DAYS", "HOURS"));
+
+    assertThat(put(rule(26, "a > 8").replace("DAYS", "HOURS"))).isEqualTo(nowMs);
+  }
+
+  @Test
   void aShadowTakesItsRulesInstantWhateverShadowCameBefore() {
     found(FeatureLevel.V12);
     long firstMs = put(rule(7, "a > 8"));
