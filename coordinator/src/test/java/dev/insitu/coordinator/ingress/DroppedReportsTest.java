@@ -25,6 +25,7 @@ import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -33,6 +34,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site ignores its credit, and sends far more than fits while the shards get no turn. */
 class DroppedReportsTest implements Workers {
@@ -101,6 +103,16 @@ class DroppedReportsTest implements Workers {
 
     assertThat(logged.size()).isBetween(20_000, 30_000);
     assertThat(toGateway).contains(new Message.OutOfCredit());
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The heap is bounded, and this site ignores its credit.",
+      withExceptions = KnownBug.class)
+  void everyEventIsLoggedOnceTheLogGoesOn() {
+    flood(() -> {});
+
+    KnownBug.breaks(() -> assertThat(logged.size()).isEqualTo(REPORTS * CALLS_PER_REPORT));
   }
 
   private void flood(Runnable afterEachReport) {

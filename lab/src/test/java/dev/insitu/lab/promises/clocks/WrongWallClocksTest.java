@@ -10,6 +10,7 @@ import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.site.log.BatchCodec;
 import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -97,6 +98,49 @@ class WrongWallClocksTest {
     stage.pass(1_000);
 
     assertThat(alertedKeys()).containsExactlyInAnyOrder("+1", "+2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A cut-off site has no other clock to ask.",
+      withExceptions = KnownBug.class)
+  void aCutOffSiteKnowsTheTimeAfterItsClocksWereSetWhileItWasOff() {
+    stage.cut("s0");
+    cutPower(site, 20_000);
+    site.forEach(member -> boot(member, 2 * HOUR_MS));
+    stage.pass(10_000);
+
+    KnownBug.breaks(() -> assertThat(site.get(0).nowMs() - trueMs()).isBetween(-250L, 250L));
+  }
+
+  @Test
+  @ExpectedToFail(value = "It has yet to see its site's log.", withExceptions = KnownBug.class)
+  void aMemberKnowsTheTimeJustAfterItWasFrozenWithItsClocks() {
+    site.get(1).pause();
+    stage.pass(20_000);
+    site.get(1).skew(-20_000);
+    site.get(1).thaw(20_000);
+
+    KnownBug.breaks(() -> assertThat(site.get(1).nowMs() - trueMs()).isBetween(-250L, 250L));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site whose clock is a little ahead saves it in the next beat.",
+      withExceptions = KnownBug.class)
+  void anAlertCountsAnEventThatWasAcknowledgedBeforeItsLast() {
+    stage.pass(5_400);
+    long timeMs = trueMs();
+    SiteMachine ahead = site.get(0);
+    byte[] batch = BatchCodec.encode(stage.batch("s0", List.of("+1"), 0.9, timeMs));
+    var unused = ahead.log.append(ahead, ahead.site().entryFor(List.of(batch), timeMs + 135));
+    stage.pass(30);
+    stage.call("s1", 2, 0.9, timeMs);
+    stage.pass(5_000);
+
+    assertThat(ahead.site().heldEvents()).isEqualTo(1);
+    assertThat(stage.alerts()).isNotEmpty();
+    KnownBug.breaks(() -> assertThat(stage.alerts()).anyMatch(alert -> alert.probability() > 0.97));
   }
 
   @Test

@@ -3,11 +3,14 @@ package dev.insitu.lab.promises.durability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
+import dev.insitu.testing.KnownBug;
 import java.util.Collections;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Claims for late events reach back twice as far as the events, and s2 is cut off meanwhile. */
 class NeedlessGapTest {
@@ -38,6 +41,26 @@ class NeedlessGapTest {
         .anyMatch(
             gap ->
                 gap.site().equals("s2") && gap.fromMs() <= oldestMs && oldestMs <= gap.untilMs());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "A debt is dropped only after half a minute without a cut.",
+      withExceptions = KnownBug.class)
+  void twoCutsWithAShortReturnBetweenThemDoNotAddUp() {
+    Stage plain = new Stage(Stage.RULES);
+    plain.pass(2 * MINUTE_MS);
+    for (int cut = 0; cut < 2; cut++) {
+      plain.cut("s0");
+      plain.call("s0", 2, 1);
+      plain.pass(35 * MINUTE_MS);
+      plain.heal("s0");
+      plain.pass(15_000);
+    }
+
+    assertThat(plain.alerts()).hasSize(2);
+    KnownBug.breaks(() -> assertThat(plain.gaps()).isEmpty());
   }
 
   /** Returns the time of the oldest event, which is five minutes later still. */

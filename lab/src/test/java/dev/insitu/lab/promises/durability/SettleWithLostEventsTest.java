@@ -10,10 +10,13 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** Two dear calls at s0 match, unless a cheap one at s2 lies between. Then s2's events are lost. */
@@ -101,6 +104,30 @@ class SettleWithLostEventsTest {
     stage.pass(3_000);
     assertThat(status).isCompleted();
     return status.join().verdict();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells of an event that was lost unreported.",
+      withExceptions = KnownBug.class)
+  void aLostEventThatWasDatedAheadMakesNoMatch() {
+    Stage stage = new Stage(RULES.formatted("", ABSENCE, 2).replace("1 MINUTE", "5 SECONDS"));
+    stage.pass(5_000);
+    List<SiteMachine> members = stage.world.sites.get("s2");
+    int copy = members.get(0).log.length();
+    long aheadMs = stage.active().nowMs() + 50_000;
+    stage.call("s2", 1, 0, aheadMs);
+    stage.pass(100);
+    members.forEach(Machine::kill);
+    members.get(0).log.forceRestore(copy);
+    members.forEach(Machine::start);
+    stage.pass(50_000);
+    stage.call("s0", 1, 1, aheadMs - 1);
+    stage.call("s0", 1, 1, aheadMs + 1);
+    stage.pass(5_000);
+
+    assertThat(stage.gaps()).anyMatch(gap -> gap.site().equals("s2") && gap.untilMs() > aheadMs);
+    KnownBug.breaks(() -> assertThat(stage.alerts()).isEmpty());
   }
 
   private static long callAndLose(Stage stage, Loss loss) {

@@ -17,6 +17,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -30,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A window with SETTLE is judged once, when it falls due, on the events that were saved by then.
@@ -148,6 +150,24 @@ class SettleTest {
 
     assertThat(stage.alerts()).isEmpty();
     assertThat(stage.gaps()).anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "The hour for a site's return counts from the window's end.",
+      withExceptions = KnownBug.class)
+  void aShortCutAfterALongSettleCostsNoAlert() {
+    Stage stage = stage("1 MINUTE", JUST_TWO, "1 HOUR");
+    stage.call("s0", 2, 1);
+    stage.pass(59 * 60_000);
+    stage.cut("s2");
+    stage.pass(8 * 60_000);
+    stage.heal("s2");
+    stage.pass(2 * 60_000);
+
+    assertThat(stage.alerts().size() + stage.gaps().size()).isPositive();
+    KnownBug.breaks(() -> assertThat(stage.alerts()).hasSize(1));
   }
 
   @Test

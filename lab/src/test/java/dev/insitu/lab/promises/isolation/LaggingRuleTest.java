@@ -16,6 +16,7 @@ import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -30,6 +31,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A rule that matches every call gives way, while an ordinary fraud must be alerted on time. */
 class LaggingRuleTest {
@@ -274,6 +276,17 @@ class LaggingRuleTest {
     assertThat(stage.gaps())
         .anyMatch(
             gap -> gap.site().equals("s0") && gap.fromMs() <= timeMs && timeMs < gap.untilMs());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "Debts are kept by site, and not by rule.",
+      withExceptions = KnownBug.class)
+  void thatGapNamesTheRule() {
+    aMatchThatExpiresBehindAnotherSitesWatermarkGetsItsGapThen();
+
+    KnownBug.breaks(() -> assertThat(stage.gaps()).allMatch(gap -> gap.rule().equals("slip")));
   }
 
   @Test

@@ -16,6 +16,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
+import dev.insitu.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An owner that has never heard a site holds back just the windows with an event that it sent. */
 class SentEventHoldsItsWindowTest {
@@ -1150,6 +1152,62 @@ class SentEventHoldsItsWindowTest {
     stage.pass(14 * MINUTE_MS);
 
     assertThat(heldBytes(stage)).isLessThan(fullBytes / 10);
+  }
+
+  @Test
+  @ExpectedToFail(value = "No living node has heard of the event.", withExceptions = KnownBug.class)
+  void anEventThatWasLostWithItsOwnerBeforeACommitHoldsItsWindow() {
+    Stage stage = new Stage(Stage.RULES);
+    stage.call("s0", 1, 0.9);
+    stage.world.alertLog.preventElections(true);
+    stage.pass(900);
+    stage.cut("s0");
+    stage.restartCoordinators();
+    stage.world.alertLog.preventElections(false);
+    stage.pass(15_000);
+    stage.call("s1", 2, 0.9);
+
+    assertRevisedInsteadOfHeld(stage);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Nothing that was sent tells the event's other key.",
+      withExceptions = KnownBug.class)
+  void soDoesOneThatWasSentWithoutTheRulesKey() {
+    Stage stage =
+        new Stage(
+            Stage.RULES
+                .replace("caller TEXT", "caller TEXT, callee TEXT")
+                .replace(">= 2", ">= 100"),
+            1,
+            Plan.CENTRAL,
+            world -> {});
+    // Only a key's first events are sent whole.
+    for (int call = 0; call < 20; call++) {
+      callWithCallee(stage, "s0", "other" + call, 0.9);
+      stage.pass(500);
+    }
+    callWithCallee(stage, "s0");
+    stage.pass(3_000);
+    stage.cut("s0");
+    add(stage, RULE.replace("busy", "called").replace("BY caller", "BY callee"));
+    callWithCallee(stage, "s1");
+    callWithCallee(stage, "s1");
+
+    assertRevisedInsteadOfHeld(stage);
+  }
+
+  private static void assertRevisedInsteadOfHeld(Stage stage) {
+    stage.pass(3_000);
+    List<Command.Alert> duringTheCut = stage.alerts();
+    stage.heal("s0");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts())
+        .last()
+        .matches(it -> it.unheard().isEmpty() && it.probability() > 0.97);
+    KnownBug.breaks(() -> assertThat(duringTheCut).isEmpty());
   }
 
   private static CompletableFuture<KeyStatus> askAboutAnUnsentEvent(Stage stage) {
