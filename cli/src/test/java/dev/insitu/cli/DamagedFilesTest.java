@@ -52,9 +52,33 @@ class DamagedFilesTest {
           """);
   private static final List<String> PIECES =
       List.of(
-          "\"", ",", ";", "\t", "\n", "\r", "\0", " ", "{", "}", "[", ":", "\\", "-", ".", "9", "0",
-          "e999999999", "E-999999999", "null", "\\ud800", "\377", "\357\273\277", "time", "sep=",
-          "{\"a\":", "time,site,caller,n\n");
+          "\"",
+          ",",
+          ";",
+          "\t",
+          "\n",
+          "\r",
+          "\0",
+          " ",
+          "{",
+          "}",
+          "[",
+          ":",
+          "\\",
+          "-",
+          ".",
+          "9",
+          "0",
+          "e999999999",
+          "E-999999999",
+          "null",
+          "\\ud800",
+          "\377",
+          "\357\273\277",
+          "time",
+          "sep=",
+          "{\"a\":",
+          "time,site,caller,n\n");
 
   @Test
   void eventsAreTheSameInWhateverPiecesTheBytesCome() throws IOException {
@@ -110,7 +134,12 @@ class DamagedFilesTest {
 
   private static List<Object> rowsOf(InputStream bytes) throws IOException {
     List<Object> read = new ArrayList<>();
-    try (EventFile rows = EventFile.open(Lines.open("calls", bytes), STREAM, FileForm.of(new TimeUnitOption().newColumn()), note -> {})) {
+    try (EventFile rows =
+        EventFile.open(
+            Lines.open("calls", bytes),
+            STREAM,
+            FileForm.of(new TimeUnitOption().newColumn()),
+            note -> {})) {
       for (boolean more = true; more; ) {
         assertThat(read.size()).as("the file must end").isLessThan(100_000);
         try {

@@ -1,10 +1,9 @@
 package dev.insitu.cli;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.Value;
+import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +16,7 @@ import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file that is sent again saves only the rows that the site lacks, whatever has changed. */
 class SendAgainTest extends SendFixture {
@@ -193,7 +193,9 @@ class SendAgainTest extends SendFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "a file is known only by its path or its first row", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "a file is known only by its path or its first row",
+      withExceptions = KnownBug.class)
   void aFileWithAnotherNameAndAnotherFirstRowIsSavedOnce() throws IOException {
     site.send(append("a.csv", HEADER + rows(0, 20)));
     site.send(append("b.csv", HEADER + rows(1, 21)));

@@ -1,13 +1,12 @@
 package dev.insitu.cli;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.insitu.testing.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.host.Folders;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Value;
+import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -22,6 +21,7 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What writers and operators do to a followed file neither doubles, drops nor changes a row. */
 class WatchTest extends SendFixture {
@@ -297,7 +297,9 @@ class WatchTest extends SendFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "--watch does not know the cut rows of a send", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "--watch does not know the cut rows of a send",
+      withExceptions = KnownBug.class)
   void aRowThatWasSentByHandBeforeItWasFinishedIsNotSavedAgain() throws Exception {
     site.send(append("a.csv", HEADER + rows(0, 2).strip()));
     append("a.csv", "0\n");

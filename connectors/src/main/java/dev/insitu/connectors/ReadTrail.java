@@ -118,7 +118,8 @@ record ReadTrail(List<Mark> marks, long newestMs, long doubtedUntilMs) {
   }
 
   boolean doubts(ConsumerRecord<?, ?> record, long nowMs) {
-    boolean isAhead = record.timestamp() > nowMs && record.timestamp() <= newestMs && isAhead(nowMs);
+    boolean isAhead =
+        record.timestamp() > nowMs && record.timestamp() <= newestMs && isAhead(nowMs);
     return hasDoubt(nowMs) && (record.timestamp() <= doubtedUntilMs || isAhead);
   }
 

@@ -138,7 +138,9 @@ public final class Webhook implements Connector {
 
   /** Asks by posting once more a record that the receiver has just accepted. */
   private boolean conflictMeansRepeat(AlertPage.Item accepted) throws IOException {
-    return lastPossibleRepeat >= 0 && setAside.size() > MOST_SET_ASIDE / 2 && post(accepted) == CONFLICT;
+    return lastPossibleRepeat >= 0
+        && setAside.size() > MOST_SET_ASIDE / 2
+        && post(accepted) == CONFLICT;
   }
 
   private void noteProgress() throws ExecutionException, InterruptedException {

@@ -1,7 +1,5 @@
 package dev.insitu.connectors;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.insitu.testing.KnownBug;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,6 +12,7 @@ import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.WebhookSettings;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Severity;
+import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -31,6 +30,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A webhook against a receiver that refuses some of four records. */
 class WebhookTest implements Webhook.Progress, Connector.Assignment {
@@ -191,7 +191,9 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   }
 
   @Test
-  @ExpectedToFail(value = "409 may also mean that the record is not taken", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "409 may also mean that the record is not taken",
+      withExceptions = KnownBug.class)
   void repeatsThatGet409AreNoLag() throws Exception {
     failOverWithRefusedRepeats(3);
 

@@ -1,7 +1,5 @@
 package dev.insitu.cli.events;
 
-import java.util.function.Consumer;
-import java.util.Optional;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.FileFormOptions;
 import dev.insitu.cli.Output;
@@ -23,7 +21,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -162,7 +162,13 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   private void send(
-      EventFile rows, String path, Shipment.Lookahead lookahead, RowMaker maker, SentFiles sent, Tally tally, Progress progress)
+      EventFile rows,
+      String path,
+      Shipment.Lookahead lookahead,
+      RowMaker maker,
+      SentFiles sent,
+      Tally tally,
+      Progress progress)
       throws IOException, InterruptedException {
     maker.checkHeader(rows);
     String header = RowMaker.headerOf(rows);
@@ -207,7 +213,9 @@ public final class SendCommand implements Callable<Integer> {
   }
 
   /** A pipe shows no rows, as they leave before it ends. */
-  private static void lookAhead(Path file, Schema stream, FileForm form, RowMaker maker, Consumer<Row> visitor) throws IOException {
+  private static void lookAhead(
+      Path file, Schema stream, FileForm form, RowMaker maker, Consumer<Row> visitor)
+      throws IOException {
     if (!Lines.isRereadable(file)) {
       return;
     }

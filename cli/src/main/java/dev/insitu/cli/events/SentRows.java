@@ -98,9 +98,7 @@ final class SentRows {
         log.nameSite(name);
       }
     }
-    return samePath
-        || ((isFirst || hasRowOfPath(rows))
-            && sharesMostRows(rows));
+    return samePath || ((isFirst || hasRowOfPath(rows)) && sharesMostRows(rows));
   }
 
   private List<Sending> ofStream() {
@@ -109,7 +107,8 @@ final class SentRows {
 
   /** Whether one of these rows is known to have been sent from the path, if only by chance. */
   boolean hasRowOfPath(List<Held> rows) {
-    return rows.stream().anyMatch(held -> held.isTelling() && sampleOfPath.contains(held.fingerprint()));
+    return rows.stream()
+        .anyMatch(held -> held.isTelling() && sampleOfPath.contains(held.fingerprint()));
   }
 
   LongSet sampleOfPath() {

@@ -1,11 +1,11 @@
 package dev.insitu.cli.events;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.events.Destination.Held;
 import dev.insitu.protocol.clock.Time;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -152,7 +152,9 @@ final class Shipment {
     for (Destination to : destinations.values()) {
       sentBefore |= isLogged(to) && to.sent.recognizesPath(to.rows);
     }
-    if (!sentBefore && lookahead != null && destinations.values().stream().anyMatch(to -> to.sent.hasRowOfPath(to.rows))) {
+    if (!sentBefore
+        && lookahead != null
+        && destinations.values().stream().anyMatch(to -> to.sent.hasRowOfPath(to.rows))) {
       sentBefore = sharesRowsWithPath(lookahead);
       lookahead = null;
     }
