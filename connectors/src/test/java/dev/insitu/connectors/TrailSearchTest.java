@@ -60,14 +60,14 @@ class TrailSearchTest {
     }
   }
 
-  /** Each record is read as it is written, for up to three hours, or one if the clocks differ. */
+  /** Each record is read as it is written, for up to three hours. */
   @Test
   void aWholeMirrorIsKnownThoughSomeOrAllProducersHaveFastClocks() {
     for (int seed = 0; seed < 1_000; seed++) {
       Random random = new Random(seed);
       long fastMs = List.of(300_000L, 7_200_000L, 400 * 86_400_000L).get(seed % 3);
       double fastShare = List.of(1.0, 0.9, 0.5, 0.02).get(seed % 4);
-      int read = 1 + random.nextInt(random.nextBoolean() ? 30 : fastShare < 1 ? 700 : 2_000);
+      int read = 1 + random.nextInt(random.nextBoolean() ? 30 : 2_000);
       List<Written> written = new ArrayList<>();
       for (int id = 0; id < read + 5; id++) {
         long aheadMs = random.nextDouble() < fastShare ? fastMs : 0;

@@ -232,7 +232,8 @@ public final class World {
             timeline.after(
                 0,
                 () -> {
-                  throw new AssertionError(breach);
+                  // An expected failure could take an AssertionError for its own.
+                  throw new IllegalStateException(breach);
                 });
   }
 

@@ -128,7 +128,7 @@ class LostSiteLogTest {
     }
 
     assertThat(stage.gaps()).extracting(Command.Gap::site).containsExactly("s2");
-    assertThat(sizes).endsWith(1);
+    assertThat(sizes).isSubsetOf(0, 1).endsWith(1);
     KnownBug.breaks(() -> assertThat(sizes).containsOnly(1));
   }
 

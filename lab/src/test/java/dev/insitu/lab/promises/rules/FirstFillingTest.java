@@ -31,17 +31,20 @@ class FirstFillingTest {
       CREATE RULE %s ON calls PARTITION BY caller WITHIN %s
       WHERE premium AND caller %s LIST known HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.6;""";
 
-  @Test
-  void aRuleOfHoursKeepsItsEventsBesideOneOfDays() {
+  @ParameterizedTest
+  @CsvSource({"NOT IN, +1", "IN, +2"})
+  void aRuleOfHoursKeepsItsEventsBesideOneOfDays(String test, String key) {
     Stage stage =
         new Stage(
             STREAM
-                + RULE.formatted("brief", "6 HOURS", "IN", 3)
-                + RULE.formatted("week", "7 DAYS", "IN", 10));
+                + RULE.formatted("brief", "6 HOURS", test, 3)
+                + RULE.formatted("week", "7 DAYS", test, 10));
     fillAfterTwoOldCalls(stage);
-    callAgain(stage);
+    callAfter(stage, 18_500);
 
-    assertThat(stage.alerts()).map(alert -> alert.rule() + alert.key()).containsExactly("brief+2");
+    assertThat(stage.alerts())
+        .map(alert -> alert.rule() + alert.key())
+        .containsExactly("brief" + key);
     assertThat(stage.gaps()).extracting(Command.Gap::rule).doesNotContain("brief");
   }
 
@@ -125,7 +128,11 @@ class FirstFillingTest {
   }
 
   private static void callAgain(Stage stage) {
-    stage.pass(40_000);
+    callAfter(stage, 40_000);
+  }
+
+  private static void callAfter(Stage stage, long pauseMs) {
+    stage.pass(pauseMs);
     stage.save("s0", List.of("+1", "+2"), 0.9, stage.active().nowMs());
     stage.pass(5_000);
   }
