@@ -13,7 +13,9 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.util.Base64;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
@@ -37,6 +39,7 @@ public final class CoordinatorSignatures {
   private final List<X509Certificate> chain;
   private final List<X509Certificate> authorities;
   private final Supplier<Topology> topology;
+  private final Map<String, Boolean> lapsedBySigner = new ConcurrentHashMap<>();
 
   public CoordinatorSignatures(TlsFiles files, Supplier<Topology> topology) throws IOException {
     this.topology = topology;
@@ -82,14 +85,7 @@ public final class CoordinatorSignatures {
       return false;
     }
     try {
-      Base64.Decoder base64 = Base64.getDecoder();
-      List<X509Certificate> shown =
-          CertificateFactory.getInstance("X.509")
-              .generateCertificates(new ByteArrayInputStream(base64.decode(parts[0])))
-              .stream()
-              .limit(LONGEST_CHAIN)
-              .map(X509Certificate.class::cast)
-              .toList();
+      List<X509Certificate> shown = chainIn(parts[0]);
       if (shown.isEmpty()) {
         return false;
       }
@@ -106,10 +102,36 @@ public final class CoordinatorSignatures {
       Signature signature = Signature.getInstance(algorithmFor(signer));
       signature.initVerify(signer.getPublicKey());
       signature.update(content);
-      return signature.verify(base64.decode(parts[1]));
+      return signature.verify(Base64.getDecoder().decode(parts[1]));
     } catch (GeneralSecurityException | IOException | IllegalArgumentException forged) {
       return false;
     }
+  }
+
+  /**
+   * Whether a signature is from an authority that this node trusts no more. Ask only about those
+   * that it holds, as it remembers each signer.
+   */
+  public boolean hasLapsed(String signed) {
+    return lapsedBySigner.computeIfAbsent(
+        signed.split(" ", 2)[0],
+        signer -> {
+          try {
+            List<X509Certificate> shown = chainIn(signer);
+            return shown.isEmpty() || authorityOf(shown).isEmpty();
+          } catch (GeneralSecurityException | IllegalArgumentException unreadable) {
+            return true;
+          }
+        });
+  }
+
+  private static List<X509Certificate> chainIn(String base64) throws GeneralSecurityException {
+    return CertificateFactory.getInstance("X.509")
+        .generateCertificates(new ByteArrayInputStream(Base64.getDecoder().decode(base64)))
+        .stream()
+        .limit(LONGEST_CHAIN)
+        .map(X509Certificate.class::cast)
+        .toList();
   }
 
   /**

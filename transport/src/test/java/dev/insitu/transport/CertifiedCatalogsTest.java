@@ -84,6 +84,17 @@ class CertifiedCatalogsTest {
   }
 
   @Test
+  void aSignatureLapsesWithItsAuthority() throws IOException {
+    Authority earlier = new Authority(folder.resolve("earlier.pem"));
+    String old = signer(earlier, "c0").sign(CATALOG).signature();
+    CoordinatorSignatures now =
+        new CoordinatorSignatures(authority.issue("c2", folder), () -> TOPOLOGY);
+
+    assertThat(now.hasLapsed(old)).isTrue();
+    assertThat(now.hasLapsed(judge.sign(CATALOG).signature())).isFalse();
+  }
+
+  @Test
   void aSignatureCoversEveryField() {
     String signature = judge.sign(CATALOG).signature();
 

@@ -61,6 +61,7 @@ public final class Identities implements Authenticator, AutoCloseable {
   private volatile Supplier<Collection<SignedTokenFact>> logged = List::of;
   private volatile long patientUntilMs = Long.MAX_VALUE;
   private List<SignedTokenFact> lastLogged = List.of();
+  private long renewedSum;
   private @Nullable Topology followed;
 
   /** It needs the runtime's config and links, and the rest only once it is started. */
@@ -109,6 +110,10 @@ public final class Identities implements Authenticator, AutoCloseable {
       exchange.follow(topology.peersOf(runtime.config().name()));
     }
     learnFromLog();
+    if (runtime.config().isCoordinator() && book().sum() != renewedSum) {
+      exchange.learn(book().renewals(signatures::hasLapsed).stream().map(this::sign).toList());
+      renewedSum = book().sum();
+    }
     exchange.poll(runtime.monotonicMs());
   }
 

@@ -9,10 +9,12 @@ import dev.insitu.protocol.proto.TokenFact;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -21,17 +23,20 @@ import java.util.stream.Stream;
  * Immutable.
  */
 final class TokenBook {
-  static final TokenBook EMPTY = new TokenBook(Map.of(), Map.of(), Map.of());
+  static final TokenBook EMPTY = new TokenBook(Map.of(), Map.of(), Map.of(), Set.of());
 
   private final Map<Long, SignedTokenFact> byId;
   private final Map<String, TokenFact> added;
   private final Map<String, TokenFact> revoked;
+  private final Set<Long> renewed;
   private final long sum;
 
   private TokenBook(
       Map<Long, SignedTokenFact> byId,
       Map<String, TokenFact> added,
-      Map<String, TokenFact> revoked) {
+      Map<String, TokenFact> revoked,
+      Set<Long> renewed) {
+    this.renewed = renewed;
     this.byId = byId;
     this.added = added;
     this.revoked = revoked;
@@ -58,8 +63,10 @@ final class TokenBook {
     Map<Long, SignedTokenFact> all = new HashMap<>(byId);
     Map<String, TokenFact> allAdded = new HashMap<>(added);
     Map<String, TokenFact> allRevoked = new HashMap<>(revoked);
+    Set<Long> allRenewed = new HashSet<>(renewed);
     for (SignedTokenFact signed : news) {
       TokenFact fact = read(signed);
+      allRenewed.add(fact.getRenews());
       all.put(idOf(signed), signed);
       (fact.getRevoked() ? allRevoked : allAdded)
           .merge(
@@ -67,11 +74,25 @@ final class TokenBook {
               fact,
               (one, other) -> one.getAtMs() <= other.getAtMs() ? one : other);
     }
-    return new TokenBook(all, allAdded, allRevoked);
+    return new TokenBook(all, allAdded, allRevoked, allRenewed);
   }
 
   boolean lacks(SignedTokenFact signed) {
     return !byId.containsKey(idOf(signed));
+  }
+
+  /** Whether this book has a later fact that vouches for that one. */
+  boolean hasRenewed(SignedTokenFact signed) {
+    return renewed.contains(idOf(signed));
+  }
+
+  /** What to sign, so that the facts whose signatures have lapsed are believed again. */
+  List<TokenFact> renewals(Predicate<String> hasLapsed) {
+    return byId.entrySet().stream()
+        .filter(
+            it -> !renewed.contains(it.getKey()) && hasLapsed.test(it.getValue().getSignature()))
+        .map(it -> read(it.getValue()).toBuilder().setRenews(it.getKey()).build())
+        .toList();
   }
 
   boolean isEmpty() {

@@ -43,6 +43,12 @@ final class TokenExchange {
     /** The sum of this node's book when the peer was last found to hold it all. */
     OptionalLong agreed = OptionalLong.empty();
 
+    /** The ids of the facts in the last offer. */
+    List<Long> offered = List.of();
+
+    /** Facts that it did not take. They wait until all others have had their turn. */
+    final Set<Long> refused = new HashSet<>();
+
     long dueMs = Long.MIN_VALUE;
   }
 
@@ -114,7 +120,7 @@ final class TokenExchange {
         sync.getFactsList().stream()
             .limit(FACTS_AN_OFFER)
             .filter(book::lacks)
-            .takeWhile(fact -> isGenuine.test(from, fact))
+            .filter(fact -> book.hasRenewed(fact) || isGenuine.test(from, fact))
             .toList());
     boolean same = sync.getSum() == book.sum();
     Optional<Set<Long>> holds =
@@ -137,6 +143,11 @@ final class TokenExchange {
       // Without progress the next offer keeps its pause, or two books that can't agree would race.
       if ((same && current) || sizeOf(holds) > sizeOf(peer.holds)) {
         peer.dueMs = nowMs;
+      }
+      if (sync.getAnswer()) {
+        peer.refused.addAll(peer.offered);
+        holds.ifPresent(peer.refused::removeAll);
+        peer.offered = List.of();
       }
       if (holds.isPresent() || peer.agreed.isPresent()) {
         peer.holds = holds;
@@ -162,14 +173,26 @@ final class TokenExchange {
     if (nowMs < peer.dueMs || (current && peer.agreed.equals(OptionalLong.of(book.sum())))) {
       return;
     }
-    List<SignedTokenFact> lacking =
-        peer.holds.stream().flatMap(book::factsBut).limit(FACTS_AN_OFFER).toList();
+    List<SignedTokenFact> lacking = nextFor(peer);
+    if (lacking.isEmpty() && !peer.refused.isEmpty()) {
+      peer.refused.clear();
+      lacking = nextFor(peer);
+    }
     if (current && peer.holds.isPresent() && lacking.isEmpty()) {
       peer.agreed = OptionalLong.of(book.sum());
     } else {
       peer.dueMs = nowMs + RETRY_MS;
+      peer.offered = lacking.stream().map(TokenBook::idOf).toList();
       send(name, TokenSync.newBuilder().addAllFacts(lacking));
     }
+  }
+
+  private List<SignedTokenFact> nextFor(Peer peer) {
+    return peer.holds.stream()
+        .flatMap(book::factsBut)
+        .filter(fact -> !peer.refused.contains(TokenBook.idOf(fact)))
+        .limit(FACTS_AN_OFFER)
+        .toList();
   }
 
   private void send(String to, TokenSync.Builder sync) {

@@ -116,6 +116,42 @@ class TokenExchangeTest {
   }
 
   @Test
+  void factsThatCannotBeCheckedHoldBackNoOthers() {
+    TokenBook book =
+        TokenBook.EMPTY.with(
+            IntStream.range(0, 100).mapToObj(i -> fact(i, i < 10 ? "signed" : "lapsed")).toList());
+    start("m0", book);
+    run(10 * TokenExchange.RETRY_MS);
+    assertThat(nodes.get("c0").book().ids()).hasSize(10);
+  }
+
+  @Test
+  void factsThatWereRenewedComeBackAfterALossAndThenAllAreSilent() {
+    TokenExchange first = nodes.get("c0");
+    first.learn(IntStream.range(0, 50).mapToObj(i -> fact(i, "lapsed")).toList());
+    for (String signature : List.of("lapsed", "signed")) {
+      first.learn(
+          first.book().renewals("lapsed"::equals).stream()
+              .map(
+                  it ->
+                      SignedTokenFact.newBuilder()
+                          .setFact(it.toByteString())
+                          .setSignature(signature)
+                          .build())
+              .toList());
+    }
+    assertThat(first.book().renewals("lapsed"::equals)).isEmpty();
+    assertSilence();
+
+    COORDINATORS.forEach(name -> start(name, TokenBook.EMPTY));
+    run(30_000);
+
+    assertThat(nodes.values())
+        .allMatch(node -> node.isCurrent() && node.book().ids().size() == 150);
+    assertSilence();
+  }
+
+  @Test
   void aDamagedLineOfTheFileCostsOnlyItsOwnFact(@TempDir Path folder) throws IOException {
     new TokenFile(folder).save(TokenBook.EMPTY.with(List.of(fact(1, "signed"), fact(2, "signed"))));
     assertThat(new TokenFile(folder).read().ids()).hasSize(2);
