@@ -257,6 +257,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A key whose calls filled its site's line had no status](status-behind-a-full-line.md)
 - [After a change of the authority, lost rules could not be taken back](new-authority.md)
 - [Nor could tokens and their revocations](tokens-under-a-new-authority.md)
+- [A search of a wide stream's alerts was never answered](page-of-a-wide-stream.md)
+- [An investigation gave an alerted absence another probability](probability-of-an-investigated-absence.md)
 - [One large alert stopped the copy to Kafka](alert-too-large-for-kafka.md)
 - [Revisions kept a lagging rule from ever catching up](revisions-starve-a-backlog.md)
 - [One key with long values held up the alerts of all others](wide-key-fills-the-line.md)

@@ -12,10 +12,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.function.Function;
 
 /** The pieces of JSON that several answers share. */
 public final class Json {
   private static final JsonFactory FACTORY = new JsonFactory();
+
+  private static final int PAGE_BYTES = 1 << 20;
 
   private Json() {}
 
@@ -51,9 +54,26 @@ public final class Json {
     }
   }
 
-  /** How many bytes an {@link #object} has so far. */
-  public static int written(JsonGenerator json) {
-    return ((ByteArrayOutputStream) json.getOutputTarget()).size() + json.getOutputBuffered();
+  /**
+   * Writes an array of objects into an {@link #object}. It ends with the one that takes that past a
+   * page's size, which the stored sizes don't tell, since each value comes with its column's name.
+   *
+   * @return how many were written
+   */
+  public static <T> int writePage(
+      JsonGenerator json, String field, List<T> items, Function<T, Fields> fieldsOf)
+      throws IOException {
+    ByteArrayOutputStream written = (ByteArrayOutputStream) json.getOutputTarget();
+    int count = 0;
+    json.writeArrayFieldStart(field);
+    while (count < items.size()
+        && (count == 0 || written.size() + json.getOutputBuffered() < PAGE_BYTES)) {
+      json.writeStartObject();
+      fieldsOf.apply(items.get(count++)).write(json);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    return count;
   }
 
   public static void writeNames(JsonGenerator json, String field, List<String> names)

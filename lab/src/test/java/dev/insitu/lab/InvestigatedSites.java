@@ -39,8 +39,12 @@ final class InvestigatedSites extends AskedSites {
   private final Map<String, LookupServer> servers = new HashMap<>();
 
   InvestigatedSites(int count, String rule) {
+    this(count, "caller TEXT, duration INT NULL", rule);
+  }
+
+  InvestigatedSites(int count, String columns, String rule) {
     super(count, List.of("c0", "c1", "c2"), List.of("c3"), 1_000_000, STEP_MS);
-    script = Script.parse("CREATE STREAM calls (caller TEXT, duration INT NULL);" + rule);
+    script = Script.parse("CREATE STREAM calls (" + columns + ");" + rule);
     for (String name : topology.coordinators()) {
       investigators.put(name, new Investigator(name, () -> topology, networkOf(name), 0));
     }

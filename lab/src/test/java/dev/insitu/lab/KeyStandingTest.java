@@ -87,6 +87,29 @@ class KeyStandingTest {
     assertThat(standing(sites, lastMs - 1, LostEvents.NONE).status()).isEqualTo(Status.UNKNOWN);
   }
 
+  @Test
+  void aMatchOfAnAbsenceHasTheProbabilityOfItsOwnWindow() {
+    InvestigatedSites sites =
+        new InvestigatedSites(
+            1,
+            "caller TEXT, used UNCERTAIN BOOLEAN",
+            RULE.formatted(
+                "r",
+                "2 SECONDS PATTERN (a NOT b) DEFINE a AS used, b AS caller = 'other' WITH PROBABILITY >= 0.5 SETTLE 1 SECOND"));
+    long lastMs = sites.nowMs + 1_999;
+    for (double chance : List.of(0.7, 1.0)) {
+      List<Value> values = List.of(new Value.Text("k"), new Value.Chance(chance));
+      sites.save(0, List.of(new Event(sites.nowMs, "s0", values)));
+      sites.pass(1_000);
+    }
+    sites.pass(1_500);
+
+    KeyStanding standing = standing(sites, lastMs, LostEvents.NONE);
+
+    assertThat(standing.status()).isEqualTo(Status.MATCH);
+    assertThat(standing.probability()).isBetween(0.699, 0.701);
+  }
+
   /** Returns the time of the calls. */
   private static long call(InvestigatedSites sites, int count, int duration) {
     long timeMs = sites.nowMs;

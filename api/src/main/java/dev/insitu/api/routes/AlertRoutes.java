@@ -9,7 +9,6 @@ import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
-import dev.insitu.ingest.Json;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -21,10 +20,10 @@ final class AlertRoutes {
   private static final String EVENT_STREAM = "text/event-stream";
   private static final int MAX_PAGE = 1000;
 
-  /** A page ends with the record that takes it past this size. */
-  private static final int PAGE_BYTES = 1 << 20;
-
-  /** Likewise for a chunk of events, which is all that a stalled reader holds. */
+  /**
+   * A chunk of events ends with the one that takes it past this size. It is all that a stalled
+   * reader holds.
+   */
   private static final int CHUNK_BYTES = 32 << 10;
 
   /** About as many ordinary records as fill a chunk. */
@@ -113,15 +112,7 @@ final class AlertRoutes {
   private Reply reply(AlertFilter filter, AlertPage page) {
     return Reply.json(
         json -> {
-          int count = 0;
-          json.writeArrayFieldStart("records");
-          for (; count < page.items().size() && Json.written(json) < PAGE_BYTES; count++) {
-            AlertPage.Item item = page.items().get(count);
-            json.writeStartObject();
-            recordJson.writeFields(json, item.offset(), item.record());
-            json.writeEndObject();
-          }
-          json.writeEndArray();
+          int count = recordJson.writePage(json, page.items());
           json.writeNumberField("next", page.nextAfter(count));
           Seen.write(json, seenBefore(filter, page.nextAfter(count)));
         });

@@ -10,9 +10,11 @@ import dev.insitu.ingest.Json;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Rule;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.LongStream;
 
 /** Starts, shows and cancels backtests. The client names each, so every call is safe to repeat. */
 final class BacktestRoutes {
@@ -21,7 +23,6 @@ final class BacktestRoutes {
   private static final long USUAL_SECONDS = 120;
   private static final long MOST_SECONDS = 900;
   private static final int MAX_PAGE = 1000;
-  private static final int PAGE_BYTES = 1 << 20;
 
   private final CoordinatorApi coordinator;
   private final Executor parser =
@@ -111,15 +112,22 @@ final class BacktestRoutes {
     return CompletableFuture.completedFuture(
         Reply.json(
             json -> {
-              long next = from;
-              json.writeArrayFieldStart("records");
-              for (; next < until && Json.written(json) < PAGE_BYTES; next++) {
-                JsonNode record = records.tree(next, status.alerts().get((int) next));
-                record.get("events").forEach(event -> keepOnly(columns, event));
-                json.writeRawValue(record.toString());
-              }
-              json.writeEndArray();
-              json.writeNumberField("next", next);
+              int count =
+                  Json.writePage(
+                      json,
+                      "records",
+                      LongStream.range(from, until).boxed().toList(),
+                      offset ->
+                          out -> {
+                            JsonNode record =
+                                records.tree(offset, status.alerts().get(offset.intValue()));
+                            record.get("events").forEach(event -> keepOnly(columns, event));
+                            for (Map.Entry<String, JsonNode> field : record.properties()) {
+                              out.writeFieldName(field.getKey());
+                              out.writeRawValue(field.getValue().toString());
+                            }
+                          });
+              json.writeNumberField("next", from + count);
             }));
   }
 

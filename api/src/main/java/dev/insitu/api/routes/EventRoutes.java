@@ -32,9 +32,6 @@ final class EventRoutes {
   private static final int DEFAULT_PAGE = 1000;
   private static final int MAX_PAGE = 5000;
 
-  /** A page ends with the event that takes it past this size. */
-  private static final int PAGE_BYTES = 1 << 20;
-
   /** A larger batch takes milliseconds to decode, for which other requests should not wait. */
   private static final int LARGE_BATCH_BYTES = 64 << 10;
 
@@ -242,19 +239,18 @@ final class EventRoutes {
             savedAs.columns().stream().map(column -> column.withFallback(Value.ABSENT)).toList());
     return Reply.json(
         json -> {
-          long nextSeq = fromSeq;
-          json.writeArrayFieldStart("events");
-          for (int i = 0; i < events.size() && Json.written(json) < PAGE_BYTES; i++) {
-            SavedEvent saved = events.get(i);
-            json.writeStartObject();
-            json.writeNumberField("seq", saved.seq());
-            json.writeNumberField("saved_at", saved.savedAtMs());
-            Json.writeEvent(json, stream, saved.event());
-            json.writeEndObject();
-            nextSeq = saved.seq() + 1;
-          }
-          json.writeEndArray();
-          json.writeNumberField("next", nextSeq);
+          int count =
+              Json.writePage(
+                  json,
+                  "events",
+                  events,
+                  saved ->
+                      out -> {
+                        out.writeNumberField("seq", saved.seq());
+                        out.writeNumberField("saved_at", saved.savedAtMs());
+                        Json.writeEvent(out, stream, saved.event());
+                      });
+          json.writeNumberField("next", count == 0 ? fromSeq : events.get(count - 1).seq() + 1);
         });
   }
 

@@ -40,6 +40,7 @@ import java.util.stream.Stream;
 /** Serves a key's events from all sites, with how it stands under each rule. */
 final class InvestigationRoutes {
   private static final int MAX_PAGE = 10_000;
+  private static final int PAGE_BYTES = 8 << 20;
 
   /** For all rules of one answer together, and for any one of them. */
   private static final long ALL_UNITS = 200 * WorkBudget.UNITS_PER_MILLISECOND;
@@ -181,18 +182,17 @@ final class InvestigationRoutes {
         Schema.named(search.stream(), coordinator.streams()).orElse(lanes.get(0).stream());
     json.writeStringField("key", search.key());
     json.writeArrayFieldStart("events");
-    for (FoundEvent found : findings.events()) {
+    Findings shown =
+        findings.cutTo(PAGE_BYTES, found -> Json.object(out -> write(out, stream, found)).length);
+    for (FoundEvent found : shown.events()) {
       json.writeStartObject();
-      json.writeStringField("site", found.event().site());
-      json.writeNumberField("seq", found.seq());
-      json.writeNumberField("saved_at", found.savedAtMs());
-      Json.writeEvent(json, stream, found.event());
+      write(json, stream, found);
       json.writeEndObject();
     }
     json.writeEndArray();
     LostEvents lost = coordinator.lostEvents();
     writeMissing(json, findings, lost, firstMs(search, lanes, nowMs));
-    EventCursor next = findings.next();
+    EventCursor next = shown.next();
     if (next != null) {
       json.writeStringField("next", next.savedAtMs() + "." + next.seq() + "." + next.site());
     }
@@ -203,6 +203,14 @@ final class InvestigationRoutes {
       }
       json.writeEndArray();
     }
+  }
+
+  private static void write(JsonGenerator json, Schema stream, FoundEvent found)
+      throws IOException {
+    json.writeStringField("site", found.event().site());
+    json.writeNumberField("seq", found.seq());
+    json.writeNumberField("saved_at", found.savedAtMs());
+    Json.writeEvent(json, stream, found.event());
   }
 
   /** Without a beginning, a search goes as far back as the sites keep events. */

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
@@ -117,6 +118,12 @@ public final class RecordJson {
         bare,
         alert.seats(),
         alert.summary());
+  }
+
+  /** Returns how many of the records fit the page. */
+  int writePage(JsonGenerator json, List<AlertPage.Item> items) throws IOException {
+    return Json.writePage(
+        json, "records", items, item -> out -> writeFields(out, item.offset(), item.record()));
   }
 
   void writeFields(JsonGenerator json, long offset, Command.Published record) throws IOException {

@@ -7,7 +7,6 @@ import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
 import dev.insitu.coordinator.alerts.AlertCounts;
 import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.rules.Shadow;
 import java.io.IOException;
@@ -49,15 +48,9 @@ final class SearchRoutes {
   private Reply json(OlderPage page) {
     return Reply.json(
         json -> {
-          json.writeArrayFieldStart("records");
-          for (AlertPage.Item item : page.items()) {
-            json.writeStartObject();
-            recordJson.writeFields(json, item.offset(), item.record());
-            json.writeEndObject();
-          }
-          json.writeEndArray();
-          if (next(page).isPresent()) {
-            json.writeNumberField("next", next(page).getAsLong());
+          int count = recordJson.writePage(json, page.items());
+          if (page.hasMore() || count < page.items().size()) {
+            json.writeNumberField("next", page.items().get(count - 1).offset());
           }
         });
   }

@@ -7,6 +7,8 @@ import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.protocol.message.Command;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -42,6 +44,23 @@ class SearchRoutesTest {
     assertThat(first.at("/records/0/offset").asInt()).isEqualTo(2);
     assertThat(second.at("/records/0/offset").asInt()).isEqualTo(1);
     assertThat(second.has("next")).isFalse();
+  }
+
+  /** A control character takes six times its stored size, as a column's name does many times. */
+  @Test
+  void aPageEndsByTheSizeOfItsJsonAndTheNextGoesOn() {
+    coordinator.publish(Collections.nCopies(400, record(false, "\1".repeat(1_000), 0.1)));
+    String search = "/v1/alerts/search?max_probability=0.2&limit=1000";
+    List<String> offsets = new ArrayList<>();
+
+    for (String before = "&before=9999"; !before.isEmpty(); ) {
+      TestClient.Answer page = client.get(search + before);
+      assertThat(page.body().length()).isLessThan(1_100_000);
+      offsets.addAll(page.json().findValuesAsText("offset"));
+      before = page.json().has("next") ? "&before=" + page.json().get("next") : "";
+    }
+
+    assertThat(offsets).hasSize(400).doesNotHaveDuplicates();
   }
 
   @Test

@@ -6,9 +6,11 @@ import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,23 @@ public record Findings(
    * @param foreignSeqs the events that only other archives gave, which may lack the lane's columns
    */
   public record Archived(long keptFromMs, Set<Long> foreignSeqs) {}
+
+  /** The shorter page that ends with the event which takes it past this size. */
+  public Findings cutTo(long mostBytes, ToIntFunction<FoundEvent> bytesOf) {
+    List<FoundEvent> lastSavedFirst =
+        events.stream().sorted(Comparator.comparing(EventCursor::of).reversed()).toList();
+    long bytes = 0;
+    for (int place = 0; place < lastSavedFirst.size() - 1; place++) {
+      bytes += bytesOf.applyAsInt(lastSavedFirst.get(place));
+      if (bytes >= mostBytes) {
+        EventCursor last = EventCursor.of(lastSavedFirst.get(place));
+        List<FoundEvent> kept =
+            events.stream().filter(it -> EventCursor.of(it).compareTo(last) >= 0).toList();
+        return new Findings(kept, unheard, keptFromMs, archives, last);
+      }
+    }
+    return this;
+  }
 
   /** Whether every site that answered still has all the lane's events from this instant on. */
   boolean reachBackTo(long timeMs, Lane lane) {

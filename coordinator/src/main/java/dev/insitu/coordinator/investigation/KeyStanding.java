@@ -88,6 +88,10 @@ public record KeyStanding(
         status =
             rule.endsInAbsence() ? ofAbsence(member, window, firstMs, nowMs, work) : Status.MATCH;
       }
+      if (status == Status.MATCH && rule.endsInAbsence()) {
+        // A later start may stand higher so far, but only this one is decided.
+        probability = member.judge().probability(window, work);
+      }
       AlertSummary summary = member.summarizer().of(window, complete, List.of(), work);
       return new KeyStanding(rule, status, endMs, probability, unheard, summary);
     } catch (WorkBudget.Exceeded tooCostly) {
