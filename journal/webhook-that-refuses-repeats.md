@@ -6,17 +6,22 @@ A tester (a model) found it by reading. After a failover, each repeat stayed set
 
 ## Cause
 
-409 can mean "I have it" or "I can't take it", and only the second was allowed for.
+Progress was noted every 5 s, so a failover in a storm repeated thousands of records, and the list of those set aside was short.
 
 ## Fix
 
-If over 500 are set aside, a record that the receiver has just accepted is posted again. If that gets 409, the oldest possible repeats that get 409 once more count as delivered, until 500 are left.
-Possible repeats may exceed the 1,000 in memory, while the noted progress stays before them.
+A note is always under way while records are accepted, and posts wait once 64 are not confirmed. So a failover repeats only what was accepted in its last moment, which is mostly nothing. The list has room for 100,000.
+
+We first tried to learn what a receiver means by 409, by posting an accepted record twice. A tester (a model) showed that a receiver which locks a key answers in the same way, and it lost an alert. So only a 2xx counts.
+
+## Cost
+
+Up to one small entry in the coordinators' log for each post. A webhook gets at most 64 records in the time of one commit.
 
 ## What is left
 
-The others stay set aside, and count as lag. We tried giving up all of them, but a tester (a model) showed that a receiver which locks a key answers in the same way, and it lost an alert.
+A repeat that gets 409 stays set aside, and counts as lag. No fix is possible: a node can die between the answer and its note. Its successor then sees the same log and the same answers whether the receiver has the record or is locked for it.
 
 ## Test
 
-`WebhookTest.repeatsThatGet409DoNotFillTheListOfThoseSetAside` and `aFewRecordsThatGet409AreNeverGivenUp`. `repeatsThatGet409AreNoLag` is expected to fail.
+`WebhookTest.aReceiverThatAnswersEachRepeatWith409HasNoneSetAsideByAFailover`, `fewRecordsArePostedBeyondWhatTheLogHasConfirmed` and `recordsThatGet409AreNeverGivenUpAndHoldUpNoOther`. `repeatsThatGet409AreNoLag` is expected to fail.

@@ -38,10 +38,13 @@ public final class Webhook implements Connector {
   private static final Set<Integer> REFUSALS = Set.of(400, CONFLICT, 413, 422);
 
   private static final int REFUSALS_TO_SET_ASIDE = 5;
-  private static final int MOST_SET_ASIDE = 1_000;
+  private static final int MOST_SET_ASIDE = 100_000;
 
-  /** So many may be set aside if they may be repeats. The noted progress stays before the rest. */
-  private static final int MOST_REPEATS = 100_000;
+  /**
+   * So many records may be accepted before the log knows of it. They are what a failover repeats,
+   * and a receiver that answers a repeat with 409 leaves it set aside.
+   */
+  private static final int MOST_UNNOTED = 64;
 
   /** How many records have been accepted, as the coordinators' log has it. */
   public interface Progress {
@@ -71,14 +74,18 @@ public final class Webhook implements Connector {
 
   private Command.Posted noted = new Command.Posted(0, List.of());
   private long notedMs;
+  private CompletableFuture<?> noteUnderWay = CompletableFuture.completedFuture(true);
+
+  /** The records that were accepted since that note was made, and those that it tells of. */
+  private int unnoted;
+
+  private int beingNoted;
 
   /** Another node may have posted the records before this offset, and not have noted it. */
   private long repeatsUntil = NOT_RESUMED;
 
   /** How often in a row the record at the offset has been refused. */
   private int refusals;
-
-  private long lastPossibleRepeat = -1;
 
   private final NavigableSet<Long> setAside = new TreeSet<>();
 
@@ -107,7 +114,7 @@ public final class Webhook implements Connector {
     boolean delivering = false;
     while (assignment.lasts()) {
       if (coordinator.monotonicMs() >= retryAsideMs) {
-        postSetAside(assignment, false);
+        postSetAside(assignment);
       }
       noteProgress();
       AlertPage page = AlertTail.read(coordinator, assignment, offset, PAGE, waitingSinceMs());
@@ -129,30 +136,33 @@ public final class Webhook implements Connector {
         if (!delivering) {
           // The receiver may have been mended since those that are set aside were last tried.
           delivering = true;
-          postSetAside(assignment, conflictMeansRepeat(item));
+          postSetAside(assignment);
         }
       }
       offset = page.next();
     }
   }
 
-  /** Asks by posting once more a record that the receiver has just accepted. */
-  private boolean conflictMeansRepeat(AlertPage.Item accepted) throws IOException {
-    return lastPossibleRepeat >= 0
-        && setAside.size() > MOST_SET_ASIDE / 2
-        && post(accepted) == CONFLICT;
-  }
-
+  /**
+   * Keeps one note under way while records are accepted, so that posts seldom wait for the log. A
+   * note lists all that are set aside, so a long one is followed by a pause.
+   */
   private void noteProgress() throws ExecutionException, InterruptedException {
-    if (coordinator.monotonicMs() - notedMs < CHECKPOINT_MS) {
-      return;
-    }
-    long count = setAside.stream().skip(MOST_SET_ASIDE).findFirst().orElse(offset);
-    Command.Posted reached = new Command.Posted(count, List.copyOf(setAside.headSet(count)));
-    if (!reached.equals(noted)) {
-      progress.notePosted(reached.count(), reached.refused()).get();
-      noted = reached;
+    while (noteUnderWay.isDone() || unnoted + beingNoted >= MOST_UNNOTED) {
+      noteUnderWay.get();
+      beingNoted = 0;
+      long pauseMs = unnoted == 0 ? CHECKPOINT_MS : Math.min(CHECKPOINT_MS, setAside.size());
+      if (unnoted < MOST_UNNOTED && coordinator.monotonicMs() - notedMs < pauseMs) {
+        return;
+      }
+      Command.Posted reached = new Command.Posted(offset, List.copyOf(setAside));
       notedMs = coordinator.monotonicMs();
+      beingNoted = unnoted;
+      unnoted = 0;
+      if (!reached.equals(noted)) {
+        noteUnderWay = progress.notePosted(reached.count(), reached.refused());
+        noted = reached;
+      }
     }
   }
 
@@ -180,6 +190,8 @@ public final class Webhook implements Connector {
     // If the receiver has been refusing everything, it gets all in order once it is mended.
     retryAsideMs = Time.MIN_TIME;
     noted = new Command.Posted(count, refused);
+    noteUnderWay = CompletableFuture.completedFuture(true);
+    unnoted += beingNoted;
   }
 
   /**
@@ -190,19 +202,19 @@ public final class Webhook implements Connector {
     while (true) {
       int status = post(item);
       refusals = REFUSALS.contains(status) ? refusals + 1 : 0;
-      if (status / 100 == 2) {
+      if (isAccepted(status)) {
         repeatsUntil = 0;
+        unnoted++;
         return true;
       }
       boolean mayBeRepeat = status == CONFLICT && item.offset() < repeatsUntil;
-      boolean hasRoom = setAside.size() < (mayBeRepeat ? MOST_REPEATS : MOST_SET_ASIDE);
+      boolean hasRoom = setAside.size() < MOST_SET_ASIDE;
       boolean givesWay = hasRoom && refusals >= REFUSALS_TO_SET_ASIDE;
       if (givesWay) {
         LOG.error(
             "The webhook keeps answering {} to the record at offset {}. It is posted again and again, but later ones no longer wait for it",
             status,
             offset);
-        lastPossibleRepeat = mayBeRepeat ? offset : lastPossibleRepeat;
         setAside.add(offset++);
         refusals = 0;
       }
@@ -215,18 +227,18 @@ public final class Webhook implements Connector {
     }
   }
 
-  private void postSetAside(Assignment assignment, boolean conflictMeansRepeat)
+  private void postSetAside(Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     long startMs = coordinator.monotonicMs();
     boolean anyAccepted = false;
     Long refused = setAside.ceiling(0L);
     while (refused != null && assignment.lasts()) {
-      // A 409 may always mean "not now", so only possible repeats that crowd the list are given up.
-      boolean mayGo = refused <= lastPossibleRepeat && setAside.size() > MOST_SET_ASIDE / 2;
-      boolean accepted = postAgain(refused, assignment, conflictMeansRepeat && mayGo);
+      boolean accepted = postAgain(refused, assignment);
       // The first success may mean that the receiver is mended, and can take the earlier ones too.
       refused = setAside.ceiling(accepted && !anyAccepted ? 0 : refused + 1);
       anyAccepted |= accepted;
+      unnoted += accepted ? 1 : 0;
+      noteProgress();
     }
     // These tries take at most a tenth of the time.
     long endMs = coordinator.monotonicMs();
@@ -237,7 +249,7 @@ public final class Webhook implements Connector {
    * Returns whether the receiver has now accepted this record, which was set aside, or no longer
    * wants it.
    */
-  private boolean postAgain(long refused, Assignment assignment, boolean conflictMeansRepeat)
+  private boolean postAgain(long refused, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     if (refused < coordinator.firstOffset()) {
       assignment.warn(
@@ -257,12 +269,13 @@ public final class Webhook implements Connector {
     }
     return !found.isEmpty()
         && (!AlertTail.isChosen(found.get(0), settings.choice(), coordinator)
-            || hasIt(post(found.get(0)), conflictMeansRepeat))
+            || isAccepted(post(found.get(0))))
         && setAside.remove(refused);
   }
 
-  private static boolean hasIt(int status, boolean conflictMeansRepeat) {
-    return status / 100 == 2 || (status == CONFLICT && conflictMeansRepeat);
+  /** A 409 may mean "I have it", but just as well "not now". */
+  private static boolean isAccepted(int status) {
+    return status / 100 == 2;
   }
 
   /** Receivers drop an id that they have seen, so a revision can't have just its alert's. */

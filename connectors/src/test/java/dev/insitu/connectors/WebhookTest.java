@@ -1,5 +1,7 @@
 package dev.insitu.connectors;
 
+import java.util.stream.IntStream;
+import java.util.function.Supplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -47,7 +49,9 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
   private volatile IntUnaryOperator statusOfOffset = offset -> 200;
   private AlertChoice choice = AlertChoice.ALL;
-  private long posted;
+  private volatile long posted;
+  private long msPerPost = Connector.TIMEOUT_MS;
+  private boolean logAnswersOnlyWhenAwaited;
   private List<Long> refused = List.of();
   private int checks = CHECKS;
   private int checksLeft;
@@ -176,18 +180,47 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     assertThat(failures).isZero();
   }
 
-  @Test
-  void repeatsThatGet409DoNotFillTheListOfThoseSetAside() throws Exception {
-    failOverWithRefusedRepeats(1_003);
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1_003})
+  void aReceiverThatAnswersEachRepeatWith409HasNoneSetAsideByAFailover(int records)
+      throws Exception {
+    postQuicklyUntilAFailover(records);
+    coordinator.publish(List.of(new Command.Gap("s0", 1, 2, 3)));
+    run(webhook());
 
-    assertThat(refused).hasSize(500);
+    assertThat(accepted).isEqualTo(IntStream.rangeClosed(0, records + 3).boxed().toList());
+    assertThat(posted).isEqualTo(records + 4);
+    assertThat(refused).isEmpty();
   }
 
   @Test
-  void aFewRecordsThatGet409AreNeverGivenUp() throws Exception {
-    failOverWithRefusedRepeats(3);
+  void fewRecordsArePostedBeyondWhatTheLogHasConfirmed() throws Exception {
+    logAnswersOnlyWhenAwaited = true;
+    AtomicInteger mostAhead = new AtomicInteger();
+    statusOfOffset =
+        offset -> {
+          mostAhead.accumulateAndGet(offset + 1 - (int) posted, Math::max);
+          return 200;
+        };
+    msPerPost = 1;
+    coordinator.publish(Collections.nCopies(300, new Command.Gap("s0", 1, 2, 3)));
+    checks = 1_000;
+    run(webhook());
 
-    assertThat(refused).containsExactly(0L, 1L, 2L);
+    assertThat(accepted).hasSize(304);
+    assertThat(mostAhead).hasValue(64);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 1_003})
+  void recordsThatGet409AreNeverGivenUpAndHoldUpNoOther(int records) throws Exception {
+    failOverWithRefusedRepeats(records);
+    assertThat(refused).hasSize(records);
+
+    statusOfOffset = offset -> 200;
+    run(webhook());
+    assertThat(accepted).hasSize(records + 1).doesNotHaveDuplicates();
+    assertThat(refused).isEmpty();
   }
 
   @Test
@@ -198,6 +231,15 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     failOverWithRefusedRepeats(3);
 
     KnownBug.breaks(() -> assertThat(reachedMs).isEqualTo(Long.MAX_VALUE));
+  }
+
+  /** Posts so fast that no five seconds pass before its turn ends. */
+  private void postQuicklyUntilAFailover(int more) throws Exception {
+    coordinator.publish(Collections.nCopies(more - 1, new Command.Gap("s0", 1, 2, 3)));
+    statusOfOffset = offset -> accepted.contains(offset) ? 409 : 200;
+    msPerPost = 1;
+    checks = 2 * more + CHECKS;
+    run(webhook());
   }
 
   private void failOverWithRefusedRepeats(int repeats) throws Exception {
@@ -268,10 +310,22 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
 
   @Override
   public CompletableFuture<?> notePosted(long count, List<Long> offsets) {
-    posted = count;
-    notes.add(count);
-    refused = offsets;
-    return completedFuture(count);
+    Supplier<Long> commit =
+        () -> {
+          posted = count;
+          notes.add(count);
+          refused = offsets;
+          return count;
+        };
+    if (!logAnswersOnlyWhenAwaited) {
+      return completedFuture(commit.get());
+    }
+    return new CompletableFuture<Long>() {
+      @Override
+      public Long get() {
+        return commit.get();
+      }
+    };
   }
 
   @Override
@@ -281,7 +335,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
 
   @Override
   public void carried(int records) {
-    coordinator.monotonicMs += Connector.TIMEOUT_MS;
+    coordinator.monotonicMs += msPerPost;
   }
 
   @Override
