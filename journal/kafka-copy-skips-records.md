@@ -40,3 +40,8 @@ It compares the offset, the times, the rule and the key, and not the JSON, which
 The time remains as the last resort, for a topic that the coordinators may not read, or from which Kafka has deleted all shared records.
 
 `KafkaBacklogTest.anAlertThatWaitedThroughARollbackIsCopiedFromAnOffsetThatIsUsedAgain` and `aRollbackFarBehindTheTopicsTailRepeatsAndSkipsNothing` test it.
+
+## What is left
+
+If Kafka has lost both the records and the group's offset, only the note in the coordinators' log is left. It can't be written in Kafka's transaction, so it is either behind, and records are repeated, or ahead, and they are missed. We repeat them.
+`KafkaCopyTest.whatWasCopiedAfterTheLogsLastNoteIsNotRepeatedOnceKafkaHasLostAll` is expected to fail.

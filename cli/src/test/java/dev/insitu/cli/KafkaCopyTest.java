@@ -3,11 +3,14 @@ package dev.insitu.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.testing.KnownBug;
+import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.StringSerializer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Where the copy of alerts goes on when Kafka no longer says how far it has come. */
 class KafkaCopyTest extends KafkaFixture {
@@ -58,6 +61,21 @@ class KafkaCopyTest extends KafkaFixture {
     copyRaised("expired", 1, 2, 3, 4);
 
     assertThat(raisedTimesIn("expired")).containsExactly(4L);
+  }
+
+  @Test
+  @ExpectedToFail(value = "nothing is left that knows of them", withExceptions = KnownBug.class)
+  void whatWasCopiedAfterTheLogsLastNoteIsNotRepeatedOnceKafkaHasLostAll() throws Exception {
+    broker.create("unnoted");
+    copyRaised("unnoted", 1, 2, 3);
+    broker.forgetGroup("insitu-unnoted");
+    broker.expire("unnoted");
+    notedInLog = 2;
+    copyRaised("unnoted", 1, 2, 3, 4);
+
+    List<Long> copied = raisedTimesIn("unnoted");
+    assertThat(copied).contains(4L);
+    KnownBug.breaks(() -> assertThat(copied).containsExactly(4L));
   }
 
   @Test

@@ -18,6 +18,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a source saves and reports when its topic, its Kafka or its stream changes. */
 class KafkaSourceTest extends KafkaFixture {
@@ -144,6 +146,32 @@ class KafkaSourceTest extends KafkaFixture {
 
     work("filled", 1);
     assertThat(saved).containsExactly(0L, 1L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMirrorThatIsFilledAfterANewRecordIsNotSavedAgain(boolean whileItReads) throws Exception {
+    String topic = "overtaken-" + whileItReads;
+    broker.create(topic);
+    writeStamped(topic, 0, 2);
+    work(topic, 2);
+    switchCluster();
+    broker.create(topic, topic + "-dead");
+    writeStamped(topic, 5, 6);
+    FutureTask<Void> turn = inBackground(topic, whileItReads ? 2 : 1);
+    TestCluster.await(() -> saved.contains(5L));
+    if (!whileItReads) {
+      turn.get();
+    }
+    writeStamped(topic, 0, 3);
+    turn.get();
+    assertThat(saved).doesNotHaveDuplicates();
+
+    writeStamped(topic, 6, 7);
+    while (!saved.contains(6L) && saved.size() < 5) {
+      work(topic, 1);
+    }
+    assertThat(saved).containsExactly(0L, 1L, 5L, 2L, 6L);
   }
 
   /** A mirror keeps each record's timestamp. */

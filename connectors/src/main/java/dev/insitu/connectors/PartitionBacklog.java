@@ -110,7 +110,10 @@ final class PartitionBacklog {
     return hasDiverged;
   }
 
-  /** A mirror that lags may get the records of this trail only from this offset on. */
+  /**
+   * A mirror that lags may get the records of this trail later. Once one has come, the trail's
+   * doubt holds here too, unless it came from this offset on and a new search can tell better.
+   */
   void watchFor(ReadTrail other, long fromOffset) {
     elsewhere = other;
     unsearchedOffset = fromOffset;
@@ -177,8 +180,11 @@ final class PartitionBacklog {
 
   void add(ConsumerRecord<byte[], byte[]> record) {
     hasDiverged |= record.offset() == bookmark - 1 && keepsTrail && trail.endsOtherwiseThan(record);
-    isMirror |= record.offset() >= unsearchedOffset && elsewhere.hasMarkOf(record);
     if (record.offset() >= bookmark) {
+      if (elsewhere.hasMarkOf(record)) {
+        isMirror |= record.offset() >= unsearchedOffset;
+        trail = trail.mergedWith(elsewhere);
+      }
       if (!read.covers(record)) {
         records.add(record);
       }

@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -149,7 +150,7 @@ final class PartitionStarts {
   private void followOwnTrail(Extent extent) throws IOException {
     ReadTrail own = extent.backlog().trail();
     ReadTrail trail = own.newestMs() > 0 ? own : new ReadTrail(List.of(), nowMs, 0);
-    TrailSearch search = search(extent, trail);
+    TrailSearch search = search(extent, trail, 0);
     long firstNew =
         search.isExact() ? search.offset(extent.end()) : offsetAt(extent, trail.newestMs() + 1);
     extent
@@ -161,19 +162,25 @@ final class PartitionStarts {
   /** Never goes back, since all before the partition's own bookmark has been dealt with. */
   private void followMirroredTrail(Extent extent, ReadTrail elsewhere) throws IOException {
     PartitionBacklog backlog = extent.backlog();
-    if (!backlog.keepsTrail()
-        || elsewhere.marks().isEmpty()
-        || elsewhere.newestMs() < backlog.trail().newestMs()) {
+    if (!backlog.keepsTrail() || elsewhere.marks().isEmpty()) {
       return;
     }
-    TrailSearch search = search(extent, elsewhere);
+    // Once the source has come further here, only records that a late mirror adds are of concern.
+    boolean isLate = elsewhere.newestMs() < backlog.trail().newestMs();
+    if (isLate && elsewhere.newestMs() < nowMs - Time.KEPT_MS) {
+      return;
+    }
+    TrailSearch search = search(extent, elsewhere, isLate ? backlog.bookmark() : 0);
     long offset = search.offset(extent.end());
     boolean isAhead = offset > backlog.bookmark();
     if (!search.hasFoundAny()) {
-      backlog.watchFor(elsewhere, extent.end());
-    } else if (isAhead || elsewhere.newestMs() > backlog.trail().newestMs()) {
+      backlog.watchFor(elsewhere.doubtingAll().doubtingNothingAfter(nowMs), extent.end());
+    } else if (isAhead || elsewhere.newestMs() != backlog.trail().newestMs()) {
       ReadTrail there = isAhead ? trailThere(search) : trailThere(search).withoutMarks();
-      backlog.goTo(Math.max(offset, backlog.bookmark()), there, Long.MAX_VALUE);
+      backlog.goTo(
+          Math.max(offset, backlog.bookmark()),
+          isLate ? there.mergedWith(backlog.trail()) : there,
+          Long.MAX_VALUE);
       tell(extent, search, "mirrors a topic that it has read");
     }
   }
@@ -194,9 +201,9 @@ final class PartitionStarts {
                     : "; records that it may have saved before become dead letters"));
   }
 
-  private TrailSearch search(Extent extent, ReadTrail trail) throws IOException {
+  private TrailSearch search(Extent extent, ReadTrail trail, long firstOffset) throws IOException {
     TrailSearch search = new TrailSearch(trail);
-    long from = offsetAt(extent, search.fromMs());
+    long from = Math.max(firstOffset, offsetAt(extent, search.fromMs()));
     PartitionScan.read(consumer, extent.partition(), from, extent.end(), search::visit);
     return search;
   }

@@ -117,6 +117,17 @@ record ReadTrail(List<Mark> marks, long newestMs, long doubtedUntilMs) {
     return new ReadTrail(List.of(), newestMs, doubtedUntilMs);
   }
 
+  /** For a partition that has records of the other trail's among its own. */
+  ReadTrail mergedWith(ReadTrail other) {
+    return new ReadTrail(
+        marks, Math.max(newestMs, other.newestMs), Math.max(doubtedUntilMs, other.doubtedUntilMs));
+  }
+
+  /** For a partition in which any record up to the newest of this trail may have been read. */
+  ReadTrail doubtingAll() {
+    return new ReadTrail(marks, newestMs, newestMs);
+  }
+
   boolean doubts(ConsumerRecord<?, ?> record, long nowMs) {
     boolean isAhead =
         record.timestamp() > nowMs && record.timestamp() <= newestMs && isAhead(nowMs);

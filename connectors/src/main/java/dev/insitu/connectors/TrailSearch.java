@@ -22,7 +22,9 @@ final class TrailSearch {
   private int nextMark;
   private long afterLastFound;
 
-  /** The first record that precedes all marks that were found, and was young enough to be saved. */
+  /**
+   * The first record that precedes all marks that were found, and may be young enough to be saved.
+   */
   private long firstUnproven = Long.MAX_VALUE;
 
   TrailSearch(ReadTrail trail) {
@@ -51,7 +53,7 @@ final class TrailSearch {
         afterLastFound = record.offset() + 1;
       }
     }
-    if (!hasFoundAny() && record.timestamp() >= trail.newestMs() - Time.LATEST_MS) {
+    if (!hasFoundAny() && record.timestamp() >= fromMs()) {
       firstUnproven = Math.min(firstUnproven, record.offset());
     } else if (nextMark < marks.size() && last.equals(marks.get(nextMark))) {
       nextMark++;

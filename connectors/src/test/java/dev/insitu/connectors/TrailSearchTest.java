@@ -2,6 +2,7 @@ package dev.insitu.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrailSearchTest {
   private static final long NOW_MS = 1_800_000_100_000L;
@@ -110,6 +112,25 @@ class TrailSearchTest {
     assertThat(recordsOf(List.of(old, stray, new Written(2, NOW_MS + 5))))
         .map(record -> there.doubts(record, NOW_MS + 9))
         .containsExactly(true, true, false);
+  }
+
+  @Test
+  void aStandbysOwnRecordIsNotPassedOverAfterATimestampFromTheFuture() {
+    List<Written> read =
+        List.of(new Written(0, NOW_MS - 900_000), new Written(1, NOW_MS + 86_400_000));
+    TrailSearch search = new TrailSearch(trailOf(read, new Random(0)));
+    recordsOf(List.of(new Written(2, NOW_MS), read.get(0), read.get(1))).forEach(search::visit);
+
+    assertThat(search.offset(3)).isZero();
+  }
+
+  @Test
+  @ExpectedToFail(value = "equal values may be other events", withExceptions = KnownBug.class)
+  void aMirrorThatStampsItsRecordsAnewIsKnown() {
+    TrailSearch search = new TrailSearch(trailOf(List.of(new Written(0, NOW_MS)), new Random(0)));
+    recordsOf(List.of(new Written(0, NOW_MS + 5))).forEach(search::visit);
+
+    KnownBug.breaks(() -> assertThat(search.hasFoundAny()).isTrue());
   }
 
   private static ReadTrail trailOf(List<Written> read, Random random) {
