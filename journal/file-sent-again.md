@@ -18,12 +18,15 @@ A later run passes over the rows of the logged batches that the site confirms. A
 The keys are those of 0.4.0, so a run without the log still finds the batches of an unchanged file.
 
 We looked for a fix without state. A site can only be asked about one key at a time, and a mended row does not show that it was mended, so every row of every file would cost a request.
-So a changed file is still doubled if it is sent from another machine. So is a file that only `--watch` has sent, as that keeps no such log beyond a parcel.
+So a changed file is still doubled if it is sent from another machine.
+
+A file with another name and another first row is known by its rows (`Kinship`). Each log has a sample in memory, and one of which a row turns up is compared in full.
+To ask for only ten shared rows, as at the same path, would drop events of two servers that share a flood. So a file that shares only a few rows with another still has them saved again: those are just what chance gives.
 
 ## Test
 
-`SendAgainTest`.
+`SendAgainTest`. Its `aFileWithAnotherNameThatHasOnlyOneOldRowIsSavedOnce` is expected to fail.
 
 ## Cost
 
-A SHA-256 and 8 bytes of disk for each row, in the user's state folder.
+A SHA-256 and 8 bytes of disk for each row, in the user's state folder. Each run reads about 64 rows of every log.

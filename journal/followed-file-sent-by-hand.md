@@ -2,22 +2,23 @@
 
 ## How it showed
 
-It was a known limit, with an expected failure in `WatchTest`.
+It was a known limit, with an expected failure in `WatchTest`. After the first fix, a tester (a model) still doubled rows with a mended first row, a parcel that was under way, a half-written row and rows without times.
 
 ## Cause
 
-`send` and `--watch` each kept a record that the other did not read.
+`send` and `--watch` each kept a record that the other did not read. Then the follower had a matching of its own, which knew fewer cases, ran only when a parcel was read, and forgot what it had matched.
 
 ## Fix
 
-`--watch` also logs its batches in the user's state folder, and looks there for sendings of a file before each parcel (`SharedLogs`). A row is passed over only once its site has confirmed the key.
+`--watch` also logs its batches in the user's state folder, and each try at a parcel looks there for sendings of its file, with the code that `send` uses (`SentByHand`). A row is passed over only once its site has confirmed the key.
+The ledger keeps which rows were matched, so an equal row that comes later is another event. A lock makes the two take turns at a file (`FolderLock`).
 
 Without that folder, as on another machine, nothing can tell an old row of a changed file from a new one: a site knows batches by key, and has neither the columns that were left out nor the files that rows came from.
 
 ## Cost
 
-`--watch` takes one more digest, and 8 more bytes for 134 minutes, for each row. If it is restarted between two wholly equal rows, of which only the first was sent by hand, it takes the second for the first.
+`--watch` takes one more digest, and 8 more bytes for 134 minutes, for each row. It waits while a file that it is reading is sent by hand.
 
 ## Test
 
-`WatchTest.aFollowedFileThatIsAlsoSentByHandIsSavedOnce` and `aFileIsSavedOnceIfItIsSentByHandWhileItsFollowerIsStopped`.
+`SendAndWatchTest`.

@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** Saves batches as a site does, by a clock that a test sets, and forgets their keys as soon. */
@@ -29,6 +30,8 @@ final class ModelSite implements AutoCloseable {
 
   volatile long nowMs = System.currentTimeMillis();
   volatile boolean losesAnswers;
+  volatile boolean refusesAll;
+  final AtomicInteger posts = new AtomicInteger();
   volatile String streamName = "calls";
 
   /** It begins to lose its answers once it has so many events. */
@@ -88,6 +91,11 @@ final class ModelSite implements AutoCloseable {
   }
 
   private Map<String, Object> save(String key, byte[] body) {
+    boolean refuses = refusesAll;
+    posts.incrementAndGet();
+    if (refuses) {
+      return Map.of("status", 503);
+    }
     byKey.values().removeIf(saved -> saved.atMs() < nowMs - Time.KEPT_MS);
     try {
       if (!byKey.containsKey(key)) {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -192,13 +193,47 @@ class SendAgainTest extends SendFixture {
     assertThat(site.numbers()).isEqualTo(upTo(18_006));
   }
 
+  @ParameterizedTest
+  @CsvSource({"20,1,false", "20,10,false", "12000,11980,false", "5,0,true", "12000,1,true"})
+  void aFileWithAnotherNameAndAnotherFirstRowIsSavedOnce(int rows, int removed, boolean shuffled)
+      throws IOException {
+    site.send(append("a.csv", HEADER + rows(0, rows)));
+    List<String> lines = new ArrayList<>(rows(removed, rows + 5).lines().toList());
+    if (shuffled) {
+      Collections.shuffle(lines, new Random(1));
+    }
+    site.send(append("b.csv", HEADER + String.join("\n", lines)));
+
+    assertThat(site.numbers().stream().sorted().toList()).isEqualTo(upTo(rows + 5));
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "a file is known only by its path or its first row",
-      withExceptions = KnownBug.class)
-  void aFileWithAnotherNameAndAnotherFirstRowIsSavedOnce() throws IOException {
+  void twoFilesThatShareManyRowsByChanceAreBothSavedWhole() throws IOException {
+    Random random = new Random(1);
+    int all = 0;
+    for (String name : List.of("a.csv", "b.csv")) {
+      List<String> lines = rows(0, 400).lines().filter(line -> random.nextInt(3) == 0).toList();
+      site.send(append(name, HEADER + rows(1_000 + all, 1_001 + all) + String.join("\n", lines)));
+      all += 1 + lines.size();
+    }
+
+    assertThat(site.numbers()).hasSize(all);
+  }
+
+  @Test
+  void rowsWithoutTimesAreKnownBeyondTheLastBatchThatHasTimes() throws IOException {
+    Path file = append("a.csv", HEADER + rows(0, 5_000) + ",,5000\n");
+    site.send(file);
+    site.send(file);
+
+    assertThat(site.numbers()).isEqualTo(upTo(5_001));
+  }
+
+  @Test
+  @ExpectedToFail(value = "a single row may be equal by chance", withExceptions = KnownBug.class)
+  void aFileWithAnotherNameThatHasOnlyOneOldRowIsSavedOnce() throws IOException {
     site.send(append("a.csv", HEADER + rows(0, 20)));
-    site.send(append("b.csv", HEADER + rows(1, 21)));
+    site.send(append("b.csv", HEADER + rows(19, 21)));
 
     assertThat(site.numbers()).containsAll(upTo(21));
     KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());

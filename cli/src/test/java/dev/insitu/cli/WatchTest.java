@@ -14,6 +14,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -243,33 +244,6 @@ class WatchTest extends SendFixture {
   }
 
   @Test
-  void aFollowedFileThatIsAlsoSentByHandIsSavedOnce() throws Exception {
-    Path file = append("a.csv", HEADER + rows(0, 3));
-    watch(NEVER_SECONDS);
-    TestCluster.await(() -> site.numbers().size() == 3);
-    site.send(file);
-
-    assertThat(site.numbers()).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void aFileIsSavedOnceIfItIsSentByHandWhileItsFollowerIsStopped() throws Exception {
-    append("a.csv", HEADER + rows(0, 3));
-    watch(NEVER_SECONDS);
-    assertSaved(3);
-    stopWatching();
-    Run byHand = site.send("--json", append("a.csv", rows(3, 6)));
-    assertThat(byHand.json().get("saved")).hasToString("{\"s0\":6}");
-    append("a.csv", rows(6, 9));
-    watch(NEVER_SECONDS);
-    assertSaved(9);
-
-    append("a.csv", rows(5, 6) + rows(9, 10));
-    TestCluster.await(() -> site.numbers().contains(9));
-    assertThat(site.numbers()).as("an equal row is another event").endsWith(5, 9);
-  }
-
-  @Test
   void aFileAndALinkToItThatGoTogetherAreReadOnce() throws Exception {
     Path file = append("a.csv", HEADER + rows(0, 20));
     Files.createSymbolicLink(in.resolve("current"), file);
@@ -288,25 +262,55 @@ class WatchTest extends SendFixture {
   @ExpectedToFail(value = "it can't be told from a copy", withExceptions = KnownBug.class)
   void aNewFileWithoutTimesThatHasAnothersLinesIsSaved() throws Exception {
     watch(NEVER_SECONDS);
-    append("a.csv", "n\n0\n");
-    assertSaved(1);
-    append("b.csv", "n\n0\n");
+    String text = HEADER + rows(0, 12).replace(Long.toString(site.nowMs), "");
+    append("a.csv", text);
+    assertSaved(12);
+    append("b.csv", text);
     awaitRound();
 
     KnownBug.breaks(() -> assertThat(site.numbers()).filteredOn(n -> n == 0).hasSize(2));
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "--watch does not know the cut rows of a send",
-      withExceptions = KnownBug.class)
-  void aRowThatWasSentByHandBeforeItWasFinishedIsNotSavedAgain() throws Exception {
-    site.send(append("a.csv", HEADER + rows(0, 2).strip()));
-    append("a.csv", "0\n");
+  @ParameterizedTest
+  @ValueSource(strings = {"n\n0\n", "n\n0\n1\n"})
+  void aNewFileThatBeginsWithAnothersFewRowsWithoutTimesIsRefused(String text) throws Exception {
+    Files.setLastModifiedTime(append("a.csv", "n\n0\n"), FileTime.fromMillis(1_000));
     watch(NEVER_SECONDS);
-    awaitRound();
+    assertSaved(1);
+    append("b.csv", text);
 
-    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotContain(10));
+    assertSaved(1);
+    assertThat(rejects.resolve("b.csv.refused.txt")).content().contains("a.csv", "have no times");
+  }
+
+  @Test
+  void aFileWithoutTimesIsReadOnAfterItIsRenamed() throws Exception {
+    Path file = append("a.csv", "n\n0\n");
+    watch(NEVER_SECONDS);
+    assertSaved(1);
+    stopWatching();
+    Files.move(append("a.csv", "1\n"), file.resolveSibling("a.csv.1"));
+    watch(NEVER_SECONDS);
+
+    assertSaved(2);
+  }
+
+  @Test
+  @ExpectedToFail(value = "its site has forgotten the key", withExceptions = KnownBug.class)
+  void aParcelThatGotNoAnswerForAnHourIsKnownToBeSaved() throws Exception {
+    site.losesAnswers = true;
+    append("a.csv", "n\n0\n");
+    watch(NEVER_SECONDS);
+    TestCluster.await(() -> site.numbers().contains(0));
+    stopWatching();
+    Path outbox = rejects.resolve(".insitu-watch/outbox");
+    Files.writeString(outbox, Files.readString(outbox).replaceFirst("(\"read_ms\":)\\d+", "$10"));
+    site.nowMs += 2 * Time.KEPT_MS;
+    site.losesAnswers = false;
+    watch(NEVER_SECONDS);
+
+    assertSaved(1);
+    KnownBug.breaks(() -> assertThat(rejects.resolve("a.csv.rejects.ndjson")).doesNotExist());
   }
 
   private void export(String text) throws IOException {

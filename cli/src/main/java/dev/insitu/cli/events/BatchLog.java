@@ -7,12 +7,15 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * A file that says which rows were sent under which idempotency key. A batch is entered before it
@@ -34,7 +37,14 @@ final class BatchLog {
     }
   }
 
+  private static final int SAMPLED_ROWS = 64;
+
+  /** So the rows that leave together have one of the sample, if they are in the log's order. */
+  private static final int LONGEST_STRIDE = 4_096;
+
   private final Path file;
+  private long[] sample = {};
+  private long sampledBytes;
   private long lastOffset = NAME_BYTES;
   private long size = NAME_BYTES;
 
@@ -42,9 +52,38 @@ final class BatchLog {
     this.file = file;
   }
 
-  /** Changes as entries are added. */
-  String stamp() {
-    return file + " " + file.toFile().length();
+  /** Some rows from all over the log, as of the last {@link #sampleAgain}. */
+  LongStream sample() {
+    return Arrays.stream(sample);
+  }
+
+  /** Returns whether the log has changed. */
+  boolean sampleAgain() throws IOException {
+    long length = Disk.sizeOf(file);
+    if (length == sampledBytes) {
+      return false;
+    }
+    sampledBytes = length;
+    List<Entry> entries = entries();
+    long count = entries.stream().mapToLong(Entry::count).sum();
+    long stride = Math.min(LONGEST_STRIDE, 1 + count / SAMPLED_ROWS);
+    LongStream.Builder rows = LongStream.builder();
+    try (FileChannel channel = FileChannel.open(file)) {
+      // The last row is one of them, as the next export may begin just before it.
+      long next = (count - 1) % stride;
+      for (Entry entry : entries) {
+        for (; next < entry.count(); next += stride) {
+          ByteBuffer row = ByteBuffer.allocate(Long.BYTES);
+          channel.read(row, entry.rowsOffset() + next * Long.BYTES);
+          rows.add(row.getLong(0));
+        }
+        next -= entry.count();
+      }
+    } catch (NoSuchFileException expired) {
+      // It has no rows then.
+    }
+    sample = rows.build().toArray();
+    return true;
   }
 
   String siteName() throws IOException {
@@ -58,17 +97,22 @@ final class BatchLog {
   /** Leaves out an entry that a crash has cut short. */
   List<Entry> entries() throws IOException {
     List<Entry> entries = new ArrayList<>();
-    long length = Disk.sizeOf(file);
-    long offset = NAME_BYTES;
-    for (ByteBuffer head; (head = Disk.read(file, offset, HEAD_BYTES)).limit() == HEAD_BYTES; ) {
-      String key = HexFormat.of().formatHex(head.array(), 0, KEY_BYTES);
-      head.position(KEY_BYTES);
-      Entry entry = new Entry(key, head.getLong(), head.getInt(), file, offset + HEAD_BYTES);
-      offset = entry.rowsOffset() + (long) entry.count() * Long.BYTES;
-      if (entry.count() <= 0 || offset > length) {
-        break;
+    try (FileChannel channel = FileChannel.open(file)) {
+      long length = channel.size();
+      long offset = NAME_BYTES;
+      ByteBuffer head = ByteBuffer.allocate(HEAD_BYTES);
+      while (channel.read(head.clear(), offset) == HEAD_BYTES) {
+        String key = HexFormat.of().formatHex(head.array(), 0, KEY_BYTES);
+        head.position(KEY_BYTES);
+        Entry entry = new Entry(key, head.getLong(), head.getInt(), file, offset + HEAD_BYTES);
+        offset = entry.rowsOffset() + (long) entry.count() * Long.BYTES;
+        if (entry.count() <= 0 || offset > length) {
+          break;
+        }
+        entries.add(entry);
       }
-      entries.add(entry);
+    } catch (NoSuchFileException expired) {
+      // It has no entries then.
     }
     return entries;
   }

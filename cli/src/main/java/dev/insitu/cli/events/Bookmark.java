@@ -3,6 +3,7 @@ package dev.insitu.cli.events;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.reference.trace.Lines;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,20 @@ record Bookmark(
 
   String id() {
     return UUID.nameUUIDFromBytes((start + " " + name).getBytes(UTF_8)).toString();
+  }
+
+  /**
+   * Whether the file with this stamp was written apart from the one that was read, and is not that
+   * one renamed. A stamp begins with the date and the size, and ends with the file's key, which a
+   * new file may get once the old one is deleted.
+   */
+  boolean isOfOtherFileThan(String otherStamp) {
+    List<String> mine = List.of(stamp.split(" ", -1));
+    List<String> other = List.of(otherStamp.split(" ", -1));
+    return !stamp.isEmpty()
+        && !mine.get(0).equals(other.get(0))
+        && (mine.get(1).equals(other.get(1))
+            || !mine.get(mine.size() - 1).equals(other.get(other.size() - 1)));
   }
 
   /** The number of lines that its {@link LineLog} is sure to have. */

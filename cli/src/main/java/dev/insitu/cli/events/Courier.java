@@ -5,8 +5,10 @@ import dev.insitu.cli.Output;
 import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -15,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Brings one parcel at a time to its sites, however long those are away, and enters it in the
@@ -34,6 +37,9 @@ final class Courier implements AutoCloseable {
       "its site did not confirm it within an hour, so it may or may not be saved";
 
   private record Report(String file, long line, long saved, long rejected) {}
+
+  /** What became of the rows that a parcel has not saved. */
+  private record Outcome(List<Reject> rejected, int passedOver) {}
 
   private final Sites sites;
   private final Sites otherConnections;
@@ -59,8 +65,7 @@ final class Courier implements AutoCloseable {
     }
   }
 
-  void deliver(Parcel read) throws IOException, InterruptedException {
-    Parcel parcel = withoutSaved(read);
+  void deliver(Parcel parcel) throws IOException, InterruptedException {
     byte[] encoded = Ledger.encode(parcel);
     await();
     underway =
@@ -69,21 +74,6 @@ final class Courier implements AutoCloseable {
               finish(ledger.begin(parcel, encoded));
               return true;
             });
-  }
-
-  private Parcel withoutSaved(Parcel parcel) throws InterruptedException {
-    while (true) {
-      try {
-        return shared.withoutSaved(parcel);
-      } catch (IOException unanswered) {
-        pauseAfter(unanswered);
-      }
-    }
-  }
-
-  private void pauseAfter(IOException unanswered) throws InterruptedException {
-    output.note("warning: " + Failures.describe(unanswered) + "; trying again");
-    Thread.sleep(RETRY_PAUSE_MS);
   }
 
   /** After this, the caller may use the ledger until the next delivery. */
@@ -111,8 +101,14 @@ final class Courier implements AutoCloseable {
 
   private void finish(Ledger.Outgoing outgoing) throws IOException, InterruptedException {
     Parcel parcel = outgoing.parcel();
-    List<Reject> rejected = ship(parcel);
-    int saved = parcel.rows().size() - rejected.size();
+    Outcome outcome = shipUntilAnswered(parcel);
+    List<Reject> rejected = new ArrayList<>(outcome.rejected());
+    int saved = parcel.rows().size() - rejected.size() - outcome.passedOver();
+    if (outcome.passedOver() > 0) {
+      output.note(
+          "%s: %,d rows were saved already, by another 'insitu send'"
+              .formatted(parcel.bookmark().name(), outcome.passedOver()));
+    }
     rejected.addAll(parcel.rejects());
     rejected.sort(Comparator.comparingLong(Reject::line));
     ledger.finish(outgoing, rejected);
@@ -128,49 +124,84 @@ final class Courier implements AutoCloseable {
     }
   }
 
-  private List<Reject> ship(Parcel parcel) throws InterruptedException {
+  /** Each try looks at what was sent by hand, which may have happened since the last. */
+  private Outcome shipUntilAnswered(Parcel parcel) throws IOException, InterruptedException {
     List<Row> rows = parcel.rows();
     boolean dense =
         rows.size() > Shipment.MOST_ROWS
             && Math.abs(rows.get(rows.size() - 1).timeMs() - rows.get(0).timeMs())
                 <= MOST_DISORDER_MS;
     int half = dense ? rows.size() / 2 : rows.size();
-    Future<List<Reject>> second =
-        threads.submit(() -> shipUntilAnswered(parcel, half, rows.size(), otherConnections));
-    List<Reject> rejected = new ArrayList<>(shipUntilAnswered(parcel, 0, half, sites));
-    rejected.addAll(resultOf(second));
-    return rejected;
+    List<Reject> first = inDoubt(rows.subList(0, half));
+    List<Reject> second = inDoubt(rows.subList(half, rows.size()));
+    Map<String, SentRows.Matches> before = ledger.matchesBefore(parcel);
+    while (!rows.isEmpty() && System.currentTimeMillis() - parcel.readMs() < Time.LATEST_MS) {
+      FolderLock turn = shared.turnAt(parcel);
+      try (turn) {
+        SentByHand byHand = shared.sentByHand(parcel, before);
+        Future<Optional<List<Reject>>> beside =
+            threads.submit(() -> ship(parcel, half, rows.size(), otherConnections, byHand));
+        Optional<List<Reject>> ofFirst = ship(parcel, 0, half, sites, byHand);
+        Optional<List<Reject>> ofSecond = resultOf(beside);
+        first = ofFirst.orElse(first);
+        second = ofSecond.orElse(second);
+        if (ofFirst.isPresent() && ofSecond.isPresent()) {
+          ledger.onMatched(parcel, byHand.matches());
+          return new Outcome(joined(first, second, byHand.rejected()), byHand.passedOver());
+        }
+      } catch (IOException failure) {
+        warnOf(failure);
+      }
+      Thread.sleep(RETRY_PAUSE_MS);
+    }
+    return new Outcome(joined(first, second, List.of()), 0);
   }
 
-  private List<Reject> shipUntilAnswered(Parcel parcel, int from, int until, Sites to)
-      throws InterruptedException {
-    List<Row> rows = parcel.rows().subList(from, until);
-    while (System.currentTimeMillis() - parcel.readMs() < Time.LATEST_MS) {
-      List<Reject> rejected = new ArrayList<>();
-      Shipment shipment =
-          new Shipment(
-              parcel.bookmark().name(),
-              to,
-              parcel.header(),
-              parcel.id() + " " + from,
-              listener(parcel.bookmark(), rejected),
-              output::note);
-      try {
-        shipment.remembering(ledger.sentBatches(), parcel.id() + " " + from, new FileTop(to));
-        for (Row row : rows) {
-          shipment.add(row);
-        }
-        shipment.flush();
-        return rejected;
-      } catch (IOException unanswered) {
-        pauseAfter(unanswered);
-      }
-    }
+  private static List<Reject> inDoubt(List<Row> rows) {
     return rows.stream().map(row -> row.rejected(IN_DOUBT)).toList();
   }
 
-  private Shipment.Listener listener(Bookmark file, List<Reject> rejected) {
+  private static List<Reject> joined(List<Reject> first, List<Reject> second, List<Reject> third) {
+    return Stream.of(first, second, third).flatMap(List::stream).toList();
+  }
+
+  /** Returns the rejected rows, or nothing if it must be tried again. */
+  private Optional<List<Reject>> ship(
+      Parcel parcel, int from, int until, Sites to, SentByHand byHand) throws InterruptedException {
+    List<Reject> rejected = new ArrayList<>();
+    Shipment shipment =
+        new Shipment(
+            parcel.bookmark().name(),
+            to,
+            parcel.header(),
+            parcel.id() + " " + from,
+            listener(parcel.bookmark(), byHand, rejected),
+            output::note);
+    try {
+      shipment.remembering(ledger.sentBatches(), parcel.id() + " " + from, new FileTop(to));
+      for (Row row : parcel.rows().subList(from, until)) {
+        shipment.add(row);
+      }
+      shipment.flush();
+      return Optional.of(rejected);
+    } catch (IOException unanswered) {
+      warnOf(unanswered);
+      return Optional.empty();
+    }
+  }
+
+  private void warnOf(IOException failure) {
+    output.note("warning: " + Failures.describe(failure) + "; trying again");
+  }
+
+  private Shipment.Listener listener(Bookmark file, SentByHand byHand, List<Reject> rejected) {
     return new Shipment.Listener() {
+      @Override
+      public BitSet savedByOthers(String site, List<Row> rows)
+          throws IOException, InterruptedException {
+        return byHand.findSaved(site, rows);
+      }
+
       @Override
       public void onSending(String key, List<Destination.Held> batch) {
         shared.onSending(file, key, batch);

@@ -93,7 +93,7 @@ final class FollowedFile implements Closeable {
       return null;
     }
     if (open == null) {
-      open = OpenFile.open(path, reading, settled, ledger);
+      open = OpenFile.open(path, stamp, reading, settled, ledger);
     }
     OpenFile file = open;
     if (file == null) {

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What the follower of a folder keeps on disk. A parcel is written down before it leaves, and every
@@ -30,12 +31,17 @@ import java.util.stream.Collectors;
 final class Ledger implements Closeable {
   private static final String BOOKMARK = ".bookmark";
   private static final String LINES = ".lines";
+  private static final String MATCHES = ".matches";
   private static final String VERSION = ".version";
 
   /**
    * @param rejectsBytes where its rejected rows go in the file that holds them
    */
   record Outgoing(Parcel parcel, long rejectsBytes) {}
+
+  /** What a file's rows have matched of those sent by hand, without and with its last parcel. */
+  record Matched(
+      String parcel, Map<String, SentRows.Matches> before, Map<String, SentRows.Matches> after) {}
 
   private final Path rejects;
   private final Path folder;
@@ -75,10 +81,11 @@ final class Ledger implements Closeable {
   /** Removes the files whose bookmarks were forgotten, or never entered because of a kill. */
   private void removeLeftovers() throws IOException {
     Set<Path> needed = new HashSet<>();
-    bookmarks().forEach(bookmark -> needed.add(linesFileOf(bookmark)));
-    unfinished().ifPresent(outgoing -> needed.add(linesFileOf(outgoing.parcel().bookmark())));
+    Stream.concat(bookmarks().stream(), unfinished().map(it -> it.parcel().bookmark()).stream())
+        .forEach(it -> needed.addAll(List.of(linesFileOf(it), matchesFileOf(it))));
     for (Path file : Folders.list(folder)) {
-      if ((file.toString().endsWith(LINES) && !needed.contains(file))
+      if (((file.toString().endsWith(LINES) || file.toString().endsWith(MATCHES))
+              && !needed.contains(file))
           || (file.toString().endsWith(VERSION)
               && !bookmarks.containsKey(Files.readString(file)))) {
         Files.delete(file);
@@ -109,6 +116,28 @@ final class Ledger implements Closeable {
   Optional<Bookmark> originalOf(long start) throws IOException {
     Path note = folder.resolve(start + VERSION);
     return Optional.ofNullable(Files.exists(note) ? bookmarks.get(Files.readString(note)) : null);
+  }
+
+  private Path matchesFileOf(Bookmark bookmark) {
+    return folder.resolve(bookmark.start() + MATCHES);
+  }
+
+  /** By site, what the file's parcels before this one have matched. */
+  Map<String, SentRows.Matches> matchesBefore(Parcel parcel) throws IOException {
+    Path file = matchesFileOf(parcel.bookmark());
+    if (!Files.exists(file)) {
+      return Map.of();
+    }
+    Matched matched = read(file, Matched.class);
+    return matched.parcel().equals(parcel.id()) ? matched.before() : matched.after();
+  }
+
+  void onMatched(Parcel parcel, Map<String, SentRows.Matches> after) throws IOException {
+    Map<String, SentRows.Matches> before = matchesBefore(parcel);
+    if (!after.equals(before)) {
+      Matched matched = new Matched(parcel.id(), before, after);
+      replace(matchesFileOf(parcel.bookmark()), Output.JSON.writeValueAsBytes(matched));
+    }
   }
 
   /** What was sent of the parcel that is under way. */

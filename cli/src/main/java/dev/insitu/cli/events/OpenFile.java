@@ -83,13 +83,14 @@ final class OpenFile implements Closeable {
    *
    * @param complete whether the file's writer is taken to have finished
    */
-  static @Nullable OpenFile open(Path path, Reading reading, boolean complete, Ledger ledger)
+  static @Nullable OpenFile open(
+      Path path, String stamp, Reading reading, boolean complete, Ledger ledger)
       throws IOException {
     FileChannel channel = FileChannel.open(path);
     OpenFile file = null;
     try {
       long soundBytes = Lines.soundBytes(new WrittenBytes(channel, complete));
-      file = resume(new Source(path, channel, reading, complete, soundBytes), ledger);
+      file = resume(new Source(path, channel, reading, complete, soundBytes), stamp, ledger);
       return file;
     } finally {
       if (file == null) {
@@ -98,7 +99,8 @@ final class OpenFile implements Closeable {
     }
   }
 
-  private static @Nullable OpenFile resume(Source source, Ledger ledger) throws IOException {
+  private static @Nullable OpenFile resume(Source source, String stamp, Ledger ledger)
+      throws IOException {
     List<WrittenBytes> passes = new ArrayList<>();
     Recognition.Top top =
         () -> {
@@ -107,7 +109,7 @@ final class OpenFile implements Closeable {
           return source.read(pass, note -> {});
         };
     Recognition.Resumption resumption =
-        new Recognition(source.path(), top, ledger, source.complete()).resumption();
+        new Recognition(source.path(), top, ledger, source.complete()).resumption(stamp);
     OpenFile file = resumption == null ? null : new OpenFile(source, resumption, ledger);
     for (WrittenBytes pass : passes) {
       if (pass.wasOverwritten()) {

@@ -111,7 +111,7 @@ final class Recognition {
   }
 
   /** Null if that can't be told before the file has grown or settled. */
-  @Nullable Resumption resumption() throws IOException {
+  @Nullable Resumption resumption(String stamp) throws IOException {
     Overlap own =
         sameStart.stream()
             .filter(it -> hasName(it.bookmark))
@@ -146,6 +146,15 @@ final class Recognition {
             .orElse(null);
     if (own == null && !rulesOutChanges(furthest)) {
       return null;
+    } else if (own == null
+        && furthest != null
+        && sameStart.contains(furthest)
+        && !isNoChance(furthest)
+        && known.stream().allMatch(it -> it.bookmark.isOfOtherFileThan(stamp))) {
+      throw new IllegalArgumentException(
+          ("%s begins with the few rows of %s, which have no times, so it may be a copy;"
+                  + " if its rows are new events, send it without --watch")
+              .formatted(path, furthest.bookmark.name()));
     }
     return resumeAfter(furthest, false);
   }

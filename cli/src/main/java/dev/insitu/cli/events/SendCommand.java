@@ -135,7 +135,9 @@ public final class SendCommand implements Callable<Integer> {
               : SentFiles.ofUser(System.getenv(), rejects, output::note).withThoseOfFollowers();
       for (Path file : files) {
         tally.begin(Lines.nameOf(file));
-        try (EventFile rows = EventFile.open(open(file), stream, form, output::note);
+        FolderLock turn = sent.turnToSend(file);
+        try (turn;
+            EventFile rows = EventFile.open(open(file), stream, form, output::note);
             Progress progress = new Progress("send", sizeOf(file, rows) >> 20, " MB")) {
           Shipment.Lookahead lookahead = visitor -> lookAhead(file, stream, form, maker, visitor);
           send(rows, pathOf(file), lookahead, maker, sent, tally, progress);
@@ -158,7 +160,7 @@ public final class SendCommand implements Callable<Integer> {
 
   /** All pipes count as one, since a shell numbers them as it likes. */
   private static String pathOf(Path file) {
-    return Lines.isRereadable(file) ? file.toAbsolutePath().normalize().toString() : "-";
+    return Lines.isRereadable(file) ? SentFiles.pathOf(file) : "-";
   }
 
   private void send(
@@ -191,9 +193,10 @@ public final class SendCommand implements Callable<Integer> {
         }
         if (row != null) {
           noteIfUntimed(row, rows);
-          SentFiles.UnendedRow cut = unended.getOrDefault(rowBefore, unended.get(row.line()));
-          if (cut != null && cut.isStartOf(row)) {
-            shipment.addGrown(row, cut);
+          Optional<SentFiles.UnendedRow> cut =
+              SentFiles.UnendedRow.startOf(row, rowBefore, unended);
+          if (cut.isPresent()) {
+            shipment.addGrown(row, cut.get());
           } else {
             if (rows.lines().isInLastLine() && row.timed()) {
               sent.onUnended(path, top.origin(), row, rowBefore);
@@ -256,7 +259,8 @@ public final class SendCommand implements Callable<Integer> {
       Sites sites = new Sites(target, stream.name());
       RowMaker maker = new RowMaker(sites, onlySite, 0, true);
       try (Courier courier =
-              new Courier(sites, ledger, new SharedLogs(sites, rejects, output::note), output);
+              new Courier(
+                  sites, ledger, new SharedLogs(sites, folder, rejects, output::note), output);
           FolderWatch watch =
               new FolderWatch(
                   folder,

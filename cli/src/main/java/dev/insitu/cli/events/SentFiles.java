@@ -6,15 +6,22 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import dev.insitu.cli.Failures;
 import dev.insitu.host.Folders;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.reference.trace.Lines;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
@@ -58,7 +65,19 @@ final class SentFiles {
    * @param place its line, or the fingerprint of the row before it. It is noted under both.
    */
   record UnendedRow(long place, long fingerprint, int length, long text) {
-    boolean isStartOf(Row row) {
+    /** The beginning of this row, if that is among those of {@link #unendedRowsOf}. */
+    static Optional<UnendedRow> startOf(Row row, long rowBefore, Map<Long, UnendedRow> noted) {
+      return Optional.ofNullable(noted.getOrDefault(rowBefore, noted.get(row.line())))
+          .filter(cut -> cut.isStartOf(row));
+    }
+
+    Reject rejection(Row grown) {
+      return grown.rejected(
+          "it was sent before its writer had finished it, as "
+              + grown.written().substring(0, length));
+    }
+
+    private boolean isStartOf(Row row) {
       return row.written().length() > length
           && Fingerprints.of(row.written().substring(0, length)) == text;
     }
@@ -66,6 +85,12 @@ final class SentFiles {
 
   private final @Nullable Path folder;
   private final List<Sending> sendings = new ArrayList<>();
+  private final Set<Path> known = new HashSet<>();
+
+  /** The samples of so many of the first sendings. */
+  private final LongSet samples = new LongOpenHashSet();
+
+  private int sampled;
 
   private SentFiles(@Nullable Path folder) {
     this.folder = folder;
@@ -82,6 +107,7 @@ final class SentFiles {
     }
     for (Path file : Folders.list(folder)) {
       if (!file.endsWith(FOLLOWERS)
+          && !file.toString().endsWith(FolderLock.SUFFIX)
           && System.currentTimeMillis() - file.toFile().lastModified() > KEPT_MS) {
         Files.deleteIfExists(file);
       } else {
@@ -92,6 +118,9 @@ final class SentFiles {
   }
 
   private void add(Path file) {
+    if (!known.add(file)) {
+      return;
+    }
     Matcher name = NAME.matcher(String.valueOf(file.getFileName()));
     if (name.matches()) {
       IntToLongFunction hex = group -> HexFormat.fromHexDigitsToLong(name.group(group));
@@ -115,18 +144,66 @@ final class SentFiles {
   }
 
   SentFiles withThoseOfFollowers() throws IOException {
-    sendings.addAll(0, ofFollowers().all());
+    SentFiles followers = ofFollowers();
+    sendings.addAll(0, followers.sendings);
+    known.addAll(followers.known);
     return this;
   }
 
-  /** The sendings of one file that the folder has now. Nothing can be added to them. */
-  SentFiles readAgain(FileTop top) throws IOException {
-    SentFiles ofFile = none();
-    if (folder != null && Files.isReadable(folder)) {
-      Folders.list(folder).forEach(ofFile::add);
-      ofFile.sendings.removeIf(sending -> !top.isOf(sending.origin()));
+  /** Learns what a plain {@code send} has logged meanwhile. */
+  void readAgain() throws IOException {
+    readAgain(folder);
+  }
+
+  private void readAgain(@Nullable Path logs) throws IOException {
+    if (logs != null && Files.isReadable(logs)) {
+      Folders.list(logs).forEach(this::add);
     }
-    return ofFile;
+    sampled = 0;
+    sampleNewLogs();
+  }
+
+  /** Waits until no follower is sending from this file, and learns what those have logged. */
+  FolderLock turnToSend(Path file) throws IOException, InterruptedException {
+    if (folder == null || !Lines.isRereadable(file)) {
+      sampleNewLogs();
+      return FolderLock.NONE;
+    }
+    FolderLock turn = FolderLock.take(folder.resolve(FOLLOWERS), file, false);
+    if (turn.isHeld()) {
+      readAgain(folder.resolve(FOLLOWERS));
+    }
+    sampleNewLogs();
+    return turn;
+  }
+
+  /** Waits until no plain {@code send} has this file. These must be the followers' logs. */
+  FolderLock turnToFollow(Path file) throws IOException, InterruptedException {
+    return folder == null ? FolderLock.NONE : FolderLock.take(folder, file, true);
+  }
+
+  private void sampleNewLogs() throws IOException {
+    for (; sampled < sendings.size(); sampled++) {
+      BatchLog log = sendings.get(sampled).log();
+      if (log.sampleAgain()) {
+        log.sample().forEach(samples::add);
+      }
+    }
+  }
+
+  /** The sources that are known to have sent one of these rows, if only by chance. */
+  LongSet sourcesOfAny(long[] rows) {
+    LongSet hits = LongOpenHashSet.toSet(Arrays.stream(rows).filter(samples::contains));
+    return LongOpenHashSet.toSet(
+        sendings.stream()
+            .limit(hits.isEmpty() ? 0 : sampled)
+            .filter(sending -> sending.log().sample().anyMatch(hits::contains))
+            .mapToLong(Sending::source));
+  }
+
+  /** The path by which a file is known. */
+  static String pathOf(Path file) {
+    return file.toAbsolutePath().normalize().toString();
   }
 
   /** The user's own folder, or for a user without a home, one in the rejects folder. */
@@ -208,6 +285,7 @@ final class SentFiles {
                 UUID.randomUUID());
     BatchLog log = new BatchLog(folder.resolve(name));
     log.nameSite("");
+    known.add(folder.resolve(name));
     sendings.add(new Sending(source, firstRow, firstLine, firstText, origin, log));
     return log;
   }

@@ -9,11 +9,14 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.LongBuffer;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,14 +34,25 @@ final class SentRows {
   /** Up to so many rows are all in the sample, as they may lie thinly among a file's new ones. */
   private static final int FEW_ROWS = 20_000;
 
+  /**
+   * What the rows so far have shown.
+   *
+   * @param sources those whose sendings are of this file
+   * @param rows for each of their batches, the rows that were found, as bits in Base64
+   */
+  record Matches(Set<Long> sources, Map<String, String> rows) {
+    static final Matches NONE = new Matches(Set.of(), Map.of());
+  }
+
   /** A batch of an earlier sending. */
   private static final class Earlier {
     final BatchLog.Entry entry;
-    final BitSet matched = new BitSet();
+    final BitSet matched;
     boolean confirmed;
 
-    Earlier(BatchLog.Entry entry) {
+    Earlier(BatchLog.Entry entry, BitSet matched) {
       this.entry = entry;
+      this.matched = matched;
     }
   }
 
@@ -51,6 +65,10 @@ final class SentRows {
 
   /** By key and length, since several batches may have been tried under one key. */
   private final Map<String, Earlier> earlier = new LinkedHashMap<>();
+
+  private final Map<String, BitSet> matchedRows = new HashMap<>();
+  private final LongSet adopted = new LongOpenHashSet();
+  private Matches before = Matches.NONE;
 
   private String name;
   private String earlierName = "";
@@ -86,8 +104,8 @@ final class SentRows {
     boolean isFirst = !hasBegun;
     if (isFirst) {
       hasBegun = true;
-      recognize(rows);
       Held first = rows.get(0);
+      recognize(rows, List.of(first));
       long text = Fingerprints.of(next.get(0).row().text());
       if (ofStream().stream()
           .anyMatch(it -> it.firstText() == text && it.firstRow() != first.fingerprint())) {
@@ -98,7 +116,51 @@ final class SentRows {
         log.nameSite(name);
       }
     }
+    adoptKin(rows);
     return samePath || ((isFirst || hasRowOfPath(rows)) && sharesMostRows(rows));
+  }
+
+  /** Whether it has seen a row with a time. From then on, those without are known too. */
+  boolean hasBegun() {
+    return hasBegun;
+  }
+
+  /** In place of {@link #recognizesPath}, for rows from anywhere in a file. It logs nothing. */
+  void goOnFrom(Matches matches, List<Held> next) throws IOException {
+    List<Held> rows = next.stream().filter(Held::isTelling).toList();
+    before = matches;
+    recognize(rows, List.of());
+    adoptKin(rows);
+    if (samePath || sharesMostRows(rows)) {
+      adoptPath();
+    }
+  }
+
+  Matches matches() {
+    Map<String, String> rows = new HashMap<>();
+    matchedRows.forEach(
+        (batch, bits) -> rows.put(batch, Base64.getEncoder().encodeToString(bits.toByteArray())));
+    rows.values().removeIf(String::isEmpty);
+    return new Matches(Set.copyOf(adopted), rows);
+  }
+
+  /** Those from its own path are left to {@link #sharesMostRows}, which asks for less. */
+  private void adoptKin(List<Held> rows) throws IOException {
+    long[] fingerprints = rows.stream().mapToLong(Held::fingerprint).toArray();
+    for (long other : files.sourcesOfAny(fingerprints).toLongArray()) {
+      if (other != source && !adopted.contains(other)) {
+        List<BatchLog.Entry> batches = new ArrayList<>();
+        for (Sending sending : ofStream()) {
+          if (sending.source() == other) {
+            batches.addAll(sending.log().entries());
+          }
+        }
+        if (new Kinship(fingerprints).holdsWith(batches)) {
+          adopted.add(other);
+          batches.forEach(this::adopt);
+        }
+      }
+    }
   }
 
   private List<Sending> ofStream() {
@@ -117,6 +179,7 @@ final class SentRows {
 
   void adoptPath() {
     samePath = true;
+    adopted.add(source);
     ofPath.forEach(this::adopt);
     ofPath.clear();
   }
@@ -143,6 +206,9 @@ final class SentRows {
   /** Returns whether the batch may still match later rows. */
   private boolean match(Earlier batch, Long2IntOpenHashMap unmatched)
       throws IOException, InterruptedException {
+    if (batch.matched.cardinality() == batch.entry.count()) {
+      return false;
+    }
     LongBuffer rows = batch.entry.rows();
     for (int i = 0; (i = batch.matched.nextClearBit(i)) < rows.limit(); i++) {
       if (unmatched.containsKey(rows.get(i))) {
@@ -167,24 +233,27 @@ final class SentRows {
    * An earlier sending was of this file if its first row is still the first, or is no further down
    * than it was; or if it had the same path and mostly the same rows. Other files may share a row
    * with this one by chance, and that is then another event.
+   *
+   * @param first the file's first row, if it is among these
    */
-  private void recognize(List<Held> rows) throws IOException {
+  private void recognize(List<Held> rows, List<Held> first) throws IOException {
     Long2LongOpenHashMap lines = new Long2LongOpenHashMap();
     lines.defaultReturnValue(Long.MAX_VALUE);
-    lines.put(rows.get(0).fingerprint(), 0);
+    first.forEach(held -> lines.put(held.fingerprint(), 0));
     rows.forEach(held -> lines.putIfAbsent(held.fingerprint(), held.row().line()));
     // A sending logs only what it added to the earlier ones from its path.
-    LongSet sources = new LongOpenHashSet();
     ofStream().stream()
         .filter(
             sending ->
-                top.isOf(sending.origin()) || lines.get(sending.firstRow()) <= sending.firstLine())
-        .forEach(sending -> sources.add(sending.source()));
-    samePath = sources.contains(source);
+                before.sources().contains(sending.source())
+                    || top.isOf(sending.origin())
+                    || lines.get(sending.firstRow()) <= sending.firstLine())
+        .forEach(sending -> adopted.add(sending.source()));
+    samePath = adopted.contains(source);
     for (Sending sending : ofStream()) {
       if (sending.source() == source) {
         ofPath.addAll(sending.log().entries());
-      } else if (sources.contains(sending.source())) {
+      } else if (adopted.contains(sending.source())) {
         sending.log().entries().forEach(this::adopt);
       }
     }
@@ -216,9 +285,11 @@ final class SentRows {
 
   /** Of two batches under one key, the later is meant, unless it went to other addresses. */
   private void adopt(BatchLog.Entry entry) {
+    String batch = entry.key() + " " + entry.count();
+    byte[] found = Base64.getDecoder().decode(before.rows().getOrDefault(batch, ""));
     earlier.merge(
-        entry.key() + " " + entry.count(),
-        new Earlier(entry),
+        batch,
+        new Earlier(entry, matchedRows.computeIfAbsent(batch, it -> BitSet.valueOf(found))),
         (old, later) ->
             old.entry.addresses() == addresses && entry.addresses() != addresses ? old : later);
   }

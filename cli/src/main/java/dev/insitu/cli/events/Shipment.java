@@ -9,6 +9,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,6 +20,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -42,6 +44,12 @@ final class Shipment {
 
     default void onSending(String key, List<Held> batch) {}
 
+    /** The positions of those that another sender has saved, among the rows that this has not. */
+    default BitSet savedByOthers(String site, List<Row> rows)
+        throws IOException, InterruptedException {
+      return new BitSet();
+    }
+
     void onRejected(Reject reject) throws IOException;
   }
 
@@ -63,7 +71,7 @@ final class Shipment {
 
   private final long runFingerprint;
 
-  private final Map<Long, String> sentAs = new HashMap<>();
+  private final Map<Long, SentFiles.UnendedRow> sentAs = new HashMap<>();
   private SentFiles sentFiles = SentFiles.none();
   private String path = "";
   private FileTop top;
@@ -133,7 +141,7 @@ final class Shipment {
 
   /** Adds a row that is known by its beginning, and is rejected if that was saved. */
   void addGrown(Row row, SentFiles.UnendedRow cut) throws IOException, InterruptedException {
-    sentAs.put(row.line(), row.written().substring(0, cut.length()));
+    sentAs.put(row.line(), cut);
     add(row, cut.fingerprint());
   }
 
@@ -162,7 +170,7 @@ final class Shipment {
       if (sentBefore) {
         to.sent.adoptPath();
       }
-      to.markSaved(isLogged(to) ? to.sent.findSaved(to.rows) : new BitSet());
+      to.markSaved(isLogged(to) ? findSaved(to) : new BitSet());
       while (!to.rows.isEmpty()) {
         List<Held> done = to.rows.subList(0, settleFirstRows(to));
         done.forEach(held -> to.keys.pass(held.row().text()));
@@ -174,6 +182,14 @@ final class Shipment {
     heldCharacters = 0;
   }
 
+  private BitSet findSaved(Destination to) throws IOException, InterruptedException {
+    BitSet saved = to.sent.findSaved(to.rows);
+    int[] rest = IntStream.range(0, to.rows.size()).filter(it -> !saved.get(it)).toArray();
+    listener.savedByOthers(to.site, Arrays.stream(rest).mapToObj(to::row).toList()).stream()
+        .forEach(position -> saved.set(rest[position]));
+    return saved;
+  }
+
   private boolean sharesRowsWithPath(Lookahead file) throws IOException {
     LongSet unseen = new LongOpenHashSet();
     destinations.values().forEach(to -> unseen.addAll(to.sent.sampleOfPath()));
@@ -183,7 +199,7 @@ final class Shipment {
   }
 
   private boolean isLogged(Destination to) {
-    return hasTimes(to) || (parcel != null && !to.rows.isEmpty());
+    return hasTimes(to) || ((parcel != null || to.sent.hasBegun()) && !to.rows.isEmpty());
   }
 
   private static boolean hasTimes(Destination to) {
@@ -303,7 +319,10 @@ final class Shipment {
     StringBuilder body = new StringBuilder(to.columns.cut(header));
     batch.forEach(held -> body.append(to.columns.cut(held.row().text())));
     // Once rows or columns were left out, a later try could not rebuild this batch from its key.
-    boolean irregular = to.oldestMs > Long.MIN_VALUE || !to.columns.cut(header).equals(header);
+    boolean irregular =
+        to.oldestMs > Long.MIN_VALUE
+            || to.isBeforeSaved(0)
+            || !to.columns.cut(header).equals(header);
     to.sent.onSending(key, batch, parcel != null && irregular);
     listener.onSending(key, batch);
     JsonNode receipt;
@@ -355,10 +374,9 @@ final class Shipment {
   /** Settles a row that is in no batch, since it is not wanted or too old. */
   private void passOver(Destination to, int position) throws IOException {
     Row row = to.row(position);
-    if (to.isSaved(position) && sentAs.containsKey(row.line())) {
-      listener.onRejected(
-          row.rejected(
-              "it was sent before its writer had finished it, as " + sentAs.get(row.line())));
+    SentFiles.UnendedRow cut = sentAs.get(row.line());
+    if (to.isSaved(position) && cut != null) {
+      listener.onRejected(cut.rejection(row));
     } else if (to.isSaved(position)) {
       listener.onSaved(to.sent.siteName(), 1);
     } else {

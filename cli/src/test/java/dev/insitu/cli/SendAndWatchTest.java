@@ -1,0 +1,150 @@
+package dev.insitu.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Neither {@code send} nor {@code --watch} saves a row that the other has saved, or drops one. */
+class SendAndWatchTest extends SendFixture {
+  @Test
+  void aFollowedFileThatIsAlsoSentByHandIsSavedOnce() throws Exception {
+    Path file = append("a.csv", HEADER + rows(0, 3));
+    watch(NEVER_SECONDS);
+    TestCluster.await(() -> site.numbers().size() == 3);
+    site.send(file);
+
+    assertThat(site.numbers()).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFileIsSavedOnceIfItIsSentByHandWhileItsFollowerIsStopped() throws Exception {
+    append("a.csv", HEADER + rows(0, 3));
+    watch(NEVER_SECONDS);
+    assertSaved(3);
+    stopWatching();
+    Run byHand = site.send("--json", append("a.csv", rows(3, 6)));
+    assertThat(byHand.json().get("saved")).hasToString("{\"s0\":6}");
+    append("a.csv", rows(6, 9));
+    watch(NEVER_SECONDS);
+    assertSaved(9);
+
+    append("a.csv", rows(5, 6) + rows(9, 10));
+    TestCluster.await(() -> site.numbers().contains(9));
+    assertThat(site.numbers()).as("an equal row is another event").endsWith(5, 9);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 50})
+  void aFileIsFollowedAfterItsFirstRowWasMended(int rows) throws Exception {
+    Path file = folder.resolve("a.csv");
+    Files.writeString(file, HEADER + site.nowMs + ",,x\n" + rows(1, rows));
+    site.send("--rejects", folder.resolve("by-hand"), file);
+    append("b.csv", HEADER + rows(0, rows));
+    watch(NEVER_SECONDS);
+
+    assertSaved(rows);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 50})
+  void aFollowedFileIsSortedAndSentByHand(int rows) throws Exception {
+    Path file = append("a.csv", HEADER + rows(0, rows));
+    watch(NEVER_SECONDS);
+    assertSaved(rows);
+    stopWatching();
+    List<String> lines = new ArrayList<>(rows(0, rows).lines().toList());
+    Collections.reverse(lines);
+    site.send(Files.writeString(file, HEADER + String.join("\n", lines)));
+
+    assertThat(site.numbers()).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aParcelThatWasUnderWayIsSentByHand(boolean itArrived) throws Exception {
+    site.refusesAll = !itArrived;
+    site.losesAnswers = itArrived;
+    Path file = append("a.csv", HEADER + rows(0, 5));
+    watch(NEVER_SECONDS);
+    TestCluster.await(() -> site.posts.get() > 0);
+    stopWatching();
+    site.refusesAll = false;
+    site.losesAnswers = false;
+    site.send(append("a.csv", rows(5, 7)));
+    watch(NEVER_SECONDS);
+    assertSaved(7);
+
+    site.send(file);
+    assertSaved(7);
+  }
+
+  @Test
+  void aFileIsSentByHandAgainAndAgainWhileItGrowsAndIsFollowed() throws Exception {
+    Path file = append("a.csv", HEADER + rows(0, 1));
+    watch(NEVER_SECONDS);
+    assertSaved(1);
+    for (int n = 1; n < 200; n += 20) {
+      append("a.csv", rows(n, n + 10));
+      CompletableFuture<Run> byHand = CompletableFuture.supplyAsync(() -> site.send(file));
+      for (int more = n + 10; more < n + 20; more++) {
+        append("a.csv", rows(more, more + 1));
+        Thread.sleep(10);
+      }
+      byHand.get();
+    }
+
+    assertSaved(201);
+  }
+
+  @Test
+  void rowsWithoutTimesAreKnownAmongThoseWithTimes() throws Exception {
+    site.send(append("a.csv", HEADER + ",,0\n" + rows(1, 3) + ",,3\n"));
+    watch(NEVER_SECONDS);
+
+    assertSaved(4);
+  }
+
+  @Test
+  void aRowThatWasSentByHandStandsForOneRowThroughRestartsAndOtherSendings() throws Exception {
+    Path file = append("a.csv", HEADER + rows(0, 3));
+    site.send(file);
+    watch(NEVER_SECONDS);
+    assertSaved(3);
+    stopWatching();
+    site.send(file);
+    append("a.csv", rows(2, 4));
+    watch(NEVER_SECONDS);
+    awaitRound();
+
+    assertThat(site.numbers()).filteredOn(n -> n >= 0).containsExactly(0, 1, 2, 2, 3);
+  }
+
+  @Test
+  void aRowThatWasSentByHandBeforeItWasFinishedIsSetAside() throws Exception {
+    site.send(append("a.csv", HEADER + rows(0, 2).strip()));
+    append("a.csv", "0\n");
+    watch(NEVER_SECONDS);
+
+    assertSaved(2);
+    assertThat(rejected("a.csv")).singleElement().asString().contains("had finished", ",,10");
+  }
+
+  @Test
+  void aRowThatWasFollowedBeforeItWasFinishedIsLeftOut() throws Exception {
+    append("a.csv", HEADER + rows(0, 2).strip());
+    watch(1);
+    assertSaved(2);
+    stopWatching();
+
+    assertThat(site.send(append("a.csv", "0\n")).err()).contains("had finished");
+    assertThat(site.numbers()).doesNotContain(10);
+  }
+}
