@@ -6,12 +6,18 @@ The first version of a list also stands for earlier events, so the rule needs a 
 
 ## Fix
 
-From feature level 12, the new archive takes the older events from the old one, and tests them against the first version (`Reselection`). That is exact if the list can only excuse events (`Selection.outlastsFillingOf`). While a list is empty, rows therefore also keep the columns that are only looked up.
-Every member takes 4,096 rows at each beat. The lane's rules open when the leader has finished, and a member that is behind then takes the rest at once. Both archives are on the disk meanwhile. We did not time it.
+From feature level 12, the new archive takes the older events from the old one, and tests them against the first version (`Reselection`). While a list is empty, rows therefore also keep the columns that are only looked up.
+That was exact only if the list could merely excuse events, and only for one list at a time.
+
+From level 13, an archive also keeps its `Candidates`: the events that pass the rule if each test of an empty list is taken as true (`Selection.widenedByFilling`). They are stored once, by number, and only a reselection reads them.
+It sorts them anew into events, candidates for the lists that are still empty, and the rest. Its source is the newest finished archive of the same rule, however many lists have been filled since.
+
+Every member takes 4,096 rows and 16,384 candidates at each beat. The lane's rules open when the leader has finished, and a member that is behind then takes the rest at once. Both archives are on the disk meanwhile. We did not time it.
+The cost is the candidates' room on the disk, for as long as a list stays empty.
 
 ## What is left
 
-- A rule with `IN LIST` still gets the gap. While its list is empty, any event may turn out to be relevant, so a site would have to keep all its events for up to 31 days. `FirstFillingTest` has that case as an expected failure.
-- So does a rule that looks up an uncertain column, or, in an archive that was begun before level 12, one that it reads nowhere else.
-- So does a rule whose second list is filled before the work for its first is done.
+- Under a bare `IN LIST`, every event is a candidate. A month of a mean site has 13 billion, and a full disk would stop that site for the sake of a list that may never be filled. So only the newest 50 million are kept,
+  which is about what a reselection gets through. The rule then gets a gap for the windows that reach further back. `CandidatesTest` has that as an expected failure, with a limit of four.
 - So does a site that has not finished after half an hour, or has dropped the first version by then.
+- Candidates are kept only from when the level was raised.

@@ -49,5 +49,5 @@ Those were single runs, half an hour apart on busy cores. Parsing, which the rul
 ## Still open
 
 - A new version reads the whole archive before it keeps up. One that only raises its bounds could take over the standing claims.
-- The first filling of a list ends the archive of [some rules that test it](first-filling-discards-an-archive.md#what-is-left).
+- The first filling of a list can bring in [more events than were kept](first-filling-discards-an-archive.md#what-is-left).
 - The archive keeps no weights, so each key is read once after a restart.

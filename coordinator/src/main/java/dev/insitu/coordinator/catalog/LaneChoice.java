@@ -24,6 +24,9 @@ import org.jspecify.annotations.Nullable;
  * @param kept null for a short lane
  */
 record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
+  /** The FROM NOW instant of a rule that counts all events. */
+  private static final long FIRST_MS = Time.MIN_TIME + 1;
+
   static LaneChoice of(HeldRules held, Rule rule, long fromMs) {
     FeatureLevel level = held.level();
     if (!level.allows(FeatureLevel.V9) || !Selection.isNeededBy(rule)) {
@@ -32,12 +35,14 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
     List<Held> covering =
         held.all().stream()
             .filter(it -> it.kept() != null && Selection.covers(it.kept().selection(), rule, level))
+            // A rule does not wait for the lists of another.
+            .filter(it -> haveOneName(it.rule(), rule) || Lane.haveSameKeys(selectionOf(it), rule))
             .toList();
     List<Held> inForce =
         covering.stream()
             .filter(
                 it ->
-                    Shadow.plainName(it.rule().name()).equals(Shadow.plainName(rule.name()))
+                    haveOneName(it.rule(), rule)
                         && !it.preparing()
                         && it.untilMs() == Time.MAX_TIME)
             .toList();
@@ -46,9 +51,15 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
     Optional<Held> continued =
         level.allows(FeatureLevel.V12)
             ? continued(held, inForce, rule, fromMs)
-            : predecessor.filter(it -> keepsItsInstant(rule, it, fromMs, Time.MIN_TIME, 0));
+            : predecessor
+                .filter(it -> it.rule().fromNow())
+                .filter(it -> keepsItsInstant(rule, it, fromMs, Time.MIN_TIME, 0));
     if (continued.isPresent()) {
-      return new LaneChoice(OptionalInt.of(continued.get().lane()), continued.get().kept());
+      Held before = continued.get();
+      // One that has counted all events hands on the instant of a cluster's first rules.
+      return before.rule().fromNow()
+          ? new LaneChoice(OptionalInt.of(before.lane()), before.kept())
+          : among(covering, new HeldRules.Kept(selectionOf(before), FIRST_MS), rule, fromMs);
     }
     // Another rule's wider selection is worth having only for its earlier events.
     boolean looksBack = !rule.fromNow() && fromMs > Time.MIN_TIME;
@@ -68,7 +79,7 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
                         .findFirst())
             .map(LaneChoice::selectionOf)
             .orElse(rule);
-    long countsFromMs = rule.fromNow() ? Math.max(fromMs, Time.MIN_TIME + 1) : Time.MIN_TIME;
+    long countsFromMs = rule.fromNow() ? Math.max(fromMs, FIRST_MS) : Time.MIN_TIME;
     return among(covering, new HeldRules.Kept(selection, countsFromMs), rule, fromMs);
   }
 
@@ -76,7 +87,8 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
     return new LaneChoice(
         held.stream()
             .filter(it -> Objects.equals(specOf(it.kept()), specOf(kept)))
-            .filter(it -> Lane.haveSameKeys(rule, it.rule()) && reaches(it, rule, fromMs))
+            .filter(it -> kept != null || Lane.haveSameKeys(rule, it.rule()))
+            .filter(it -> reaches(it, rule, fromMs))
             .mapToInt(Held::lane)
             .findFirst(),
         kept);
@@ -110,6 +122,7 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
     // Sites keep events for a lane's longest window, also while only a retired version has that.
     Stream<Held> whole =
         inForce.stream()
+            .filter(before -> before.rule().fromNow() || held.level().allows(FeatureLevel.V13))
             .filter(
                 before ->
                     held.all().stream()
@@ -138,7 +151,6 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
       Rule rule, Held before, long fromMs, long foundedMs, long spareMs) {
     long keptMs = before.rule().withinMs();
     return rule.fromNow()
-        && before.rule().fromNow()
         && (rule.withinMs() <= keptMs + spareMs
             || Math.max(countsFromMs(before), foundedMs) > fromMs - keptMs);
   }
@@ -156,6 +168,10 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
 
   private static long countsFromMs(Held held) {
     return Objects.requireNonNull(held.kept()).countsFromMs();
+  }
+
+  private static boolean haveOneName(Rule one, Rule other) {
+    return Shadow.plainName(one.name()).equals(Shadow.plainName(other.name()));
   }
 
   private static boolean hasTextOf(Rule before, Rule rule) {

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.catalog;
 
 import dev.insitu.protocol.catalog.FilterChoice;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -120,6 +121,12 @@ final class RuleTable {
 
   private HeldRules.Kept keptBy(LaneSpec.Keep keep) {
     return new HeldRules.Kept(ruleOf(keep.text()), keep.countsFromMs());
+  }
+
+  /** As {@link Lane#lists}. */
+  Set<String> listsOf(LaneSpec lane) {
+    LaneSpec.Keep keep = lane.keep();
+    return (keep == null ? ruleOf(lane.members().get(0)) : ruleOf(keep.text())).lists();
   }
 
   Rule ruleOf(LaneSpec.Member member) {

@@ -268,7 +268,7 @@ public final class Rulebook {
     SortedSet<String> filled = new TreeSet<>(extras.getFilledListsList());
     for (String list : lists) {
       if (filled.add(list)) {
-        lanes.reopenIf(lane -> rules.ruleOf(lane.members().get(0)).lists().contains(list));
+        lanes.reopenIf(lane -> rules.listsOf(lane).contains(list));
       }
     }
     extras = extras.toBuilder().clearFilledLists().addAllFilledLists(filled).build();

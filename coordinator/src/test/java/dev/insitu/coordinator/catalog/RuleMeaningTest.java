@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
@@ -12,13 +13,11 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
-import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Harmless edits, shadows and new columns change neither what a rule counts nor what it says. */
 class RuleMeaningTest {
@@ -48,16 +47,28 @@ class RuleMeaningTest {
     assertThat(put(rule(7, second))).isEqualTo(keeps ? firstMs : nowMs);
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The rules of a lane test the same lists.",
-      withExceptions = KnownBug.class)
-  void soDoesOneThatDropsAList() {
-    found(FeatureLevel.V12);
-    long firstMs = put(rule(7, "t IN LIST hot OR t IN LIST cold"));
-    long secondMs = put(rule(7, "t IN LIST hot"));
+  @ParameterizedTest
+  @CsvSource({"V13, t IN LIST hot, true", "V13, a > 8, true", "V12, t IN LIST hot, false"})
+  void soDoesOneThatDropsAList(FeatureLevel level, String second, boolean keeps) {
+    found(level);
+    long firstMs = put(rule(7, "t IN LIST hot OR t IN LIST cold OR a > 8"));
 
-    KnownBug.breaks(() -> assertThat(secondMs).isEqualTo(firstMs));
+    assertThat(put(rule(7, second))).isEqualTo(keeps ? firstMs : nowMs);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "V13, 7, a > 9, true",
+    "V13, 8, a > 8, false",
+    "V13, 7, a > 7, false",
+    "V12, 7, a > 8, false"
+  })
+  void addingFromNowForgetsNothingIfNoOtherEventsAreNeeded(
+      FeatureLevel level, int days, String where, boolean keeps) {
+    found(level, rule(7, "a > 8").replace("FROM NOW", ""));
+    nowMs += 30 * DAY_MS;
+
+    assertThat(LaneSpec.shown(put(rule(days, where)))).isEqualTo(keeps ? 0 : nowMs);
   }
 
   @Test

@@ -71,7 +71,8 @@ public final class Lane {
     findRuns();
     this.withinMs = members.stream().mapToLong(LaneRule::withinMs).max().orElseThrow();
     this.untilMs = members.stream().mapToLong(LaneRule::untilMs).max().orElseThrow();
-    this.lists = anyRule().lists();
+    this.selection = spec.keep() == null ? null : select(spec.keep().text(), streams, earlier);
+    this.lists = (selection == null ? anyRule() : selection.rule()).lists();
     BitSet columns = new BitSet();
     for (int position = 0; position < stream().columns().size(); position++) {
       Schema.Column column = stream().columns().get(position);
@@ -79,7 +80,6 @@ public final class Lane {
       columns.set(position, test == null ? !column.isVacant() : lists.contains(test.list()));
     }
     this.allColumns = new Projection(anyRule().key().toSend(columns));
-    this.selection = spec.keep() == null ? null : select(spec.keep().text(), streams, earlier);
     this.archivedColumns = selection == null ? null : new Projection(selection.rule().columns());
   }
 
@@ -163,14 +163,18 @@ public final class Lane {
   }
 
   /**
-   * What all rules of a lane have in common. They must test the same lists, because a lane begins
-   * anew when one of its lists is first filled.
+   * What the rules of a lane have in common. They test the same lists, because a lane begins anew
+   * when one of its lists is first filled. Only a long rule's later versions may test fewer.
    */
   public static boolean haveSameKeys(Rule one, Rule other) {
+    return dealAlike(one, other) && one.lists().equals(other.lists());
+  }
+
+  /** Whether both have the same streams, key and sites. */
+  public static boolean dealAlike(Rule one, Rule other) {
     return one.stream().name().equals(other.stream().name())
         && one.key().equals(other.key())
-        && Set.copyOf(one.sites()).equals(Set.copyOf(other.sites()))
-        && one.lists().equals(other.lists());
+        && Set.copyOf(one.sites()).equals(Set.copyOf(other.sites()));
   }
 
   public LaneSpec spec() {
@@ -253,7 +257,7 @@ public final class Lane {
     return untilMs;
   }
 
-  /** The lists that each of its rules tests. */
+  /** The lists that its rules test, or its selection if it has one. */
   public Set<String> lists() {
     return lists;
   }

@@ -41,18 +41,28 @@ final class Narrowing {
   }
 
   /**
-   * Whether a {@link #normalized} test can only lose events if these BOOLEAN columns turn from
-   * false to true.
+   * A test that passes all that a {@link #normalized} one does, whatever these columns turn into.
+   * It is the same test if that can only lose events.
+   *
+   * @param flags those of the columns that are BOOLEAN, and can only turn from false to true
    */
-  static boolean isNarrowedBy(BitSet flags, Predicate test) {
+  static Predicate widened(Predicate test, BitSet changing, BitSet flags) {
     if (test instanceof Predicate.And and) {
-      return isNarrowedBy(flags, and.left()) && isNarrowedBy(flags, and.right());
+      return Predicate.both(
+          widened(and.left(), changing, flags), widened(and.right(), changing, flags));
     } else if (test instanceof Predicate.Or or) {
-      return isNarrowedBy(flags, or.left()) && isNarrowedBy(flags, or.right());
+      Predicate left = widened(or.left(), changing, flags);
+      Predicate right = widened(or.right(), changing, flags);
+      return left instanceof Predicate.Always || right instanceof Predicate.Always
+          ? new Predicate.Always()
+          : new Predicate.Or(left, right);
     }
-    return Expressions.operands(test).noneMatch(it -> Expressions.columns(it).intersects(flags))
-        || flags.stream()
-            .anyMatch(flag -> gives(true, test, new Predicate.ColumnRef(flag), new Value.Int(0)));
+    boolean canOnlyLose =
+        Expressions.operands(test).noneMatch(it -> Expressions.columns(it).intersects(changing))
+            || flags.stream()
+                .anyMatch(
+                    flag -> gives(true, test, new Predicate.ColumnRef(flag), new Value.Int(0)));
+    return canOnlyLose ? test : new Predicate.Always();
   }
 
   /** Whether the wanted test is true wherever the given one is. Both are {@link #normalized}. */

@@ -1,18 +1,26 @@
 package dev.insitu.protocol.catalog;
 
+import static dev.insitu.rules.EventBlock.MOST_ROWS;
+import static dev.insitu.rules.EventBlock.first;
+import static dev.insitu.rules.EventBlock.next;
+
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Evaluator;
+import dev.insitu.rules.EventBlock;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.ListTest;
+import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * What sites archive for a long lane: the events that are relevant to one rule, with the columns
@@ -31,7 +39,9 @@ public record Selection(Rule rule, Evaluator evaluator) {
 
   /** The same, as far as the builds of a feature level can prove it. */
   public static boolean covers(Rule kept, Rule other, FeatureLevel level) {
-    return Lane.haveSameKeys(kept, other)
+    return (level.allows(FeatureLevel.V13)
+            ? Lane.dealAlike(kept, other)
+            : Lane.haveSameKeys(kept, other))
         && new Projection(kept.columns()).covers(new Projection(other.columns()))
         && (Relevance.predicatesOf(other.body())
                 .allMatch(
@@ -39,19 +49,61 @@ public record Selection(Rule rule, Evaluator evaluator) {
             || (level.allows(FeatureLevel.V12) && Overlap.narrows(other, kept)));
   }
 
-  /** Whether the list's first entries can only excuse events, so that none is wanted anew. */
-  public boolean outlastsFillingOf(String list) {
-    BitSet answers = new BitSet();
-    for (Lookup lookup : lookups()) {
-      if (lookup.test().list().equals(list)) {
-        if (lookup.test().uncertain() != ListTest.CERTAIN) {
-          return false;
-        }
-        answers.set(lookup.answer());
-      }
+  /**
+   * What is relevant to it holds every event that these empty lists may make relevant when they are
+   * first filled. There is none if their entries can only excuse events.
+   */
+  public Optional<Selection> widenedByFilling(Collection<String> lists) {
+    boolean keysChange = rule.key().columns().intersects(answersOf(lists, test -> true));
+    List<Predicate> wider = testsWidenedBy(lists);
+    if (wider.equals(testsWidenedBy(List.of())) && !keysChange) {
+      return Optional.empty();
     }
+    Rule any =
+        new Rule(
+            rule.name(),
+            rule.stream(),
+            rule.sites(),
+            keysChange ? new PartitionKey(List.of()) : rule.key(),
+            rule.withinMs(),
+            new Rule.Pattern(wider.stream().map(test -> new Rule.Step("", test)).toList()),
+            rule.threshold(),
+            0,
+            false,
+            rule.text());
+    return Optional.of(new Selection(any, Evaluator.of(any)));
+  }
+
+  /** Whether the list's first entries can only excuse events, as feature level 12 sees it. */
+  public boolean outlastsFillingOf(String list) {
+    return answersOf(List.of(list), test -> test.uncertain() != ListTest.CERTAIN).isEmpty()
+        && testsWidenedBy(List.of(list)).equals(testsWidenedBy(List.of()));
+  }
+
+  private List<Predicate> testsWidenedBy(Collection<String> lists) {
+    BitSet answers = answersOf(lists, test -> true);
+    BitSet flags = answersOf(lists, test -> test.uncertain() == ListTest.CERTAIN);
     return Relevance.predicatesOf(rule.body())
-        .allMatch(test -> Narrowing.isNarrowedBy(answers, Narrowing.normalized(test)));
+        .map(test -> Narrowing.widened(Narrowing.normalized(test), answers, flags))
+        .toList();
+  }
+
+  private BitSet answersOf(
+      Collection<String> lists, java.util.function.Predicate<ListTest> chosen) {
+    BitSet answers = new BitSet();
+    lookups().stream()
+        .filter(lookup -> lists.contains(lookup.test().list()) && chosen.test(lookup.test()))
+        .forEach(lookup -> answers.set(lookup.answer()));
+    return answers;
+  }
+
+  /** Those of a block's rows that it selects. */
+  public long among(EventBlock block, long rows) {
+    long selected = evaluator.relevant(block, rows);
+    for (int row = first(selected); row < MOST_ROWS; row = next(selected, row)) {
+      selected &= rule.hasKey(block.event(row)) ? -1L : ~(1L << row);
+    }
+    return selected;
   }
 
   /** The columns that the rule looks up in lists, and reads nowhere else. */

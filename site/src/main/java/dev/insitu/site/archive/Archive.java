@@ -6,10 +6,10 @@ import static dev.insitu.rules.EventBlock.next;
 
 import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.Rule;
 import dev.insitu.site.archive.RowKeys.Table;
 import dev.insitu.site.archive.SortedStore.Write;
 import dev.insitu.site.list.SiteLists;
@@ -67,6 +67,7 @@ public final class Archive {
   private long newestMs = Time.MIN_TIME;
   private int mostRowBytes;
   private @Nullable Reselection reselection;
+  private @Nullable Candidates candidates;
 
   /** Whether its rows also have the columns that a list's first version is to be asked about. */
   boolean keepsLookedUp;
@@ -117,7 +118,9 @@ public final class Archive {
     leaptToMs = in.readSignedLong();
     leaptMs = in.readSignedLong();
     agreedSeq = in.hasMore() ? in.readSignedLong() : resumeSeq;
-    keepsLookedUp = in.hasMore() && in.readVarInt() > 0;
+    int flags = in.hasMore() ? in.readVarInt() : 0;
+    keepsLookedUp = (flags & 1) != 0;
+    candidates = (flags & 2) == 0 ? null : Candidates.read(in, owner.store, id, unwritten);
     reselection = in.hasMore() ? Reselection.read(in) : null;
     owner.store.scan(
         ofDates,
@@ -141,12 +144,20 @@ public final class Archive {
             leaptMs,
             agreedSeq)
         .forEach(out::writeSignedLong);
-    out.writeVarLong(keepsLookedUp ? 1 : 0);
+    out.writeVarLong((keepsLookedUp ? 1 : 0) + (candidates == null ? 0 : 2));
+    if (candidates != null) {
+      candidates.write(out);
+    }
     if (reselection != null) {
       reselection.write(out);
     }
     unwritten.add(Write.put(RowKeys.of(Table.ARCHIVES, id), out.toByteArray()));
     owner.commit(unwritten);
+    long excess = candidates == null ? 0 : candidates.beyond(owner.mostCandidates);
+    if (candidates != null && excess > 0 && reselection == null) {
+      candidates.dropOldest(excess, savedAtMs -> true);
+      commit();
+    }
   }
 
   /** Takes the selection as it is compiled for the latest streams. */
@@ -163,6 +174,18 @@ public final class Archive {
     return Objects.requireNonNull(rows);
   }
 
+  /** Begins to keep {@link Candidates} from this event on, if it needs them and has none. */
+  public void keepCandidates(FeatureLevel level, long fromSeq, long wholeFromMs) {
+    if (candidates == null && rows().widened != null && level.allows(FeatureLevel.V13)) {
+      candidates = new Candidates(owner.store, id, unwritten, fromSeq, wholeFromMs);
+      commit();
+    }
+  }
+
+  @Nullable Candidates candidates() {
+    return candidates;
+  }
+
   // Filling.
 
   /** The number of the first event that it has not been shown. */
@@ -174,20 +197,33 @@ public final class Archive {
    * Returns those of the rows that are selected, and adds the new ones. No event may be left out.
    */
   long take(SavedBlock block, long offered) {
-    Rule rule = rows().selection.rule();
-    long selected = rows().selection.evaluator().relevant(block, offered);
-    for (int row = first(selected); row < MOST_ROWS; row = next(selected, row)) {
-      Event event = block.event(row);
-      if (!rule.hasKey(event)) {
-        selected &= ~(1L << row);
-      } else if (block.seq(row) >= resumeSeq) {
-        add(block.seq(row), block.savedAtMs(row), rule.keyOf(event), event);
+    long selected = rows().selection.among(block, offered);
+    Selection widened = rows().widened;
+    long kept =
+        candidates == null || widened == null
+            ? selected
+            : selected
+                | widened.among(block, offered & ~selected & block.from(candidates.firstSeq));
+    for (int row = first(kept); row < MOST_ROWS; row = next(kept, row)) {
+      long seq = block.seq(row);
+      if (seq >= resumeSeq) {
+        boolean isSelected = (selected >>> row & 1) != 0;
+        if (isSelected) {
+          date(seq, block.savedAtMs(row));
+        }
+        put(
+            seq,
+            block.savedAtMs(row),
+            owner.recent.publicSeq(seq) - seq,
+            block.event(row),
+            isSelected);
+        resumeSeq = seq + 1;
       }
     }
     return selected;
   }
 
-  private void add(long seq, long savedAtMs, String key, Event event) {
+  private void date(long seq, long savedAtMs) {
     if (savedAtMs - datedAtMs >= DATE_EVERY_MS) {
       datedAtMs = savedAtMs;
       dates.put(newestMs + 1, seq);
@@ -195,18 +231,20 @@ public final class Archive {
       date.writeSignedLong(newestMs + 1);
       unwritten.add(Write.put(RowKeys.and(ofDates, seq), date.toByteArray()));
     }
-    put(seq, savedAtMs, owner.recent.publicSeq(seq) - seq, key, event);
-    resumeSeq = seq + 1;
   }
 
-  private void put(long seq, long savedAtMs, long publicOffset, String key, Event event) {
+  private void put(long seq, long savedAtMs, long publicOffset, Event event, boolean isSelected) {
     byte[] row = rows().encode(savedAtMs, publicOffset, event, keepsLookedUp);
+    deletions++;
+    if (!isSelected) {
+      Objects.requireNonNull(candidates).put(seq, row);
+      return;
+    }
     unwritten.add(Write.put(RowKeys.and(byNumber, seq), row));
-    unwritten.add(Write.put(keyOf(key, seq), row));
+    unwritten.add(Write.put(keyOf(rows().selection.rule().keyOf(event), seq), row));
     newestMs = Math.max(newestMs, event.time());
     oldestMs = Math.min(oldestMs, savedAtMs);
     mostRowBytes = Math.max(mostRowBytes, row.length);
-    deletions++;
   }
 
   /** All events before this number have been shown to it. Those that it took can be read now. */
@@ -251,9 +289,12 @@ public final class Archive {
   // Selecting anew after a list's first filling.
 
   /** Call it before this archive is given any event. */
-  void reselectFrom(Archive source, String list, long nowMs) {
-    reselection = new Reselection(source.id, list, source.firstSeq, nowMs + Reselection.MOST_MS);
-    newestMs = source.newestMs;
+  void reselectFrom(Archive source, List<String> lists, long nowMs) {
+    reselection = new Reselection(source.id, lists, source.firstSeq, nowMs + Reselection.MOST_MS);
+    newestMs =
+        Math.max(
+            source.newestMs,
+            source.candidates == null ? Time.MIN_TIME : source.candidates.newestMs);
     leaptToMs = source.leaptToMs;
     leaptMs = source.leaptMs;
   }
@@ -280,38 +321,39 @@ public final class Archive {
       return;
     }
     Archive source = owner.withId(work.source());
-    NavigableMap<Long, byte[]> taken = new TreeMap<>();
-    boolean canGoOn = nowMs < work.untilMs() && lists.hasFirstVersion(work.list());
-    if (canGoOn) {
-      source.scan(
-          work.nextSeq(),
-          firstSeq,
-          (seq, row) -> {
-            taken.put(seq, row);
-            return taken.size() < Reselection.ROWS_PER_BEAT;
-          });
-    }
-    taken.forEach(
-        (seq, row) -> {
-          Event event = rows().answeredAnew(seq, row, work.list(), lists);
-          if (rows().selection.evaluator().isRelevant(event)) {
-            put(
-                seq,
-                ArchivedRows.savedAtMs(row),
-                ArchivedRows.publicOffset(row),
-                rows().selection.rule().keyOf(event),
-                event);
-          }
-        });
-    if (taken.size() == Reselection.ROWS_PER_BEAT) {
-      reselection = work.resumingAt(taken.lastKey() + 1);
-    } else {
-      reselection = null;
+    boolean canGoOn =
+        nowMs < work.untilMs() && work.lists().stream().allMatch(lists::hasFirstVersion);
+    reselection =
+        canGoOn
+            ? work.step(
+                source,
+                firstSeq,
+                (seq, row) -> retake(seq, row, rows().answeredAnew(seq, row, work.lists(), lists)))
+            : null;
+    if (reselection == null) {
+      long selectedFromMs = canGoOn ? source.keptFromMs : Time.MAX_TIME;
+      long allFromMs =
+          source.candidates == null
+              ? Time.MAX_TIME
+              : Math.max(selectedFromMs, source.candidates.keptFromMs);
+      boolean brought = rows().selection.widenedByFilling(work.lists()).isPresent();
       firstSeq = Math.min(firstSeq, source.firstSeq);
-      keptFromMs = canGoOn ? source.keptFromMs : keptFromMs;
+      keptFromMs = Math.min(keptFromMs, brought ? allFromMs : selectedFromMs);
       oldestMs = Time.MIN_TIME;
+      if (candidates != null) {
+        candidates.firstSeq = Math.min(candidates.firstSeq, firstSeq);
+        candidates.keptFromMs = Math.min(candidates.keptFromMs, allFromMs);
+      }
     }
     commit();
+  }
+
+  private void retake(long seq, byte[] row, Event event) {
+    Selection widened = candidates == null ? null : rows().widened;
+    boolean isSelected = rows().selection.evaluator().isRelevant(event);
+    if (isSelected || (widened != null && widened.evaluator().isRelevant(event))) {
+      put(seq, ArchivedRows.savedAtMs(row), ArchivedRows.publicOffset(row), event, isSelected);
+    }
   }
 
   // Forgetting.
@@ -329,6 +371,10 @@ public final class Archive {
   public void expireBefore(long savedAtMs) {
     floorMs = Math.max(floorMs, savedAtMs);
     deletions += SPARE_DELETIONS;
+    if (candidates != null) {
+      candidates.dropOldest(deletions, it -> agedFromMs(it) < floorMs);
+      markFilled(resumeSeq);
+    }
     if (oldestMs < floorMs) {
       oldestMs = Time.MAX_TIME;
       scan(firstSeq, resumeSeq, this::expire);
@@ -340,9 +386,12 @@ public final class Archive {
     deletions = 0;
   }
 
+  private long agedFromMs(long savedAtMs) {
+    return Math.max(savedAtMs, Math.min(leaptToMs, savedAtMs + leaptMs));
+  }
+
   private boolean expire(long seq, byte[] row) {
-    long savedAtMs = ArchivedRows.savedAtMs(row);
-    long agedFromMs = Math.max(savedAtMs, Math.min(leaptToMs, savedAtMs + leaptMs));
+    long agedFromMs = agedFromMs(ArchivedRows.savedAtMs(row));
     if (agedFromMs < floorMs) {
       keptFromMs = Math.max(keptFromMs, floorMs + 2 * Time.EARLIEST_MS);
     }
@@ -366,6 +415,9 @@ public final class Archive {
           (key, row) -> ~RowKeys.numberOf(key) < seq || unwritten.add(Write.delete(key)));
       unwritten.add(new Write(RowKeys.and(byNumber, seq), null, RowKeys.after(byNumber)));
       unwritten.add(new Write(RowKeys.and(ofDates, seq), null, RowKeys.after(ofDates)));
+      if (candidates != null) {
+        candidates.forgetFrom(seq);
+      }
       dates.values().removeIf(first -> first >= seq);
       firstSeq = Math.min(firstSeq, seq);
       resumeSeq = seq;
@@ -375,7 +427,8 @@ public final class Archive {
   }
 
   void drop() {
-    for (Table table : List.of(Table.ARCHIVES, Table.EVENTS, Table.EVENTS_BY_KEY, Table.DATES)) {
+    for (Table table :
+        List.of(Table.ARCHIVES, Table.EVENTS, Table.EVENTS_BY_KEY, Table.DATES, Table.CANDIDATES)) {
       unwritten.add(Write.deleteAll(RowKeys.of(table, id)));
     }
     owner.commit(unwritten);
@@ -438,12 +491,7 @@ public final class Archive {
   }
 
   void scan(long fromSeq, long untilSeq, RowVisitor visitor) {
-    if (fromSeq < untilSeq) {
-      owner.store.scan(
-          RowKeys.and(byNumber, fromSeq),
-          RowKeys.and(byNumber, untilSeq),
-          (key, row) -> visitor.visit(RowKeys.numberOf(key), row));
-    }
+    RowKeys.scan(owner.store, byNumber, fromSeq, untilSeq, visitor);
   }
 
   /** The highest number comes first. */

@@ -51,7 +51,11 @@ public final class ArchivedEvents implements LaneEvents {
   @Override
   public void update(Lane later) {
     stream = later.stream();
-    archive.setRows(new ArchivedRows(owner.site, Objects.requireNonNull(later.selection())));
+    if (!archive.rows().selection.equals(later.selection())) {
+      archive.setRows(
+          new ArchivedRows(
+              owner.site, Objects.requireNonNull(later.selection()), archive.rows().filled));
+    }
   }
 
   @Override

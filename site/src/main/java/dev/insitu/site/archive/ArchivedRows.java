@@ -16,6 +16,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The encoding of one selection's events. Columns go by their names, since positions may change.
@@ -24,12 +25,24 @@ final class ArchivedRows {
   final Selection selection;
   final BitSet columns;
 
+  /** Its lists that have been filled. */
+  final List<String> filled;
+
+  /** What the others may yet bring in, if anything. */
+  final @Nullable Selection widened;
+
   private final String site;
   private final Schema stream;
   private final int[] positions;
   private final int[] lookedUp;
 
-  ArchivedRows(String site, Selection selection) {
+  ArchivedRows(String site, Selection selection, List<String> filled) {
+    this.filled = filled;
+    this.widened =
+        selection
+            .widenedByFilling(
+                selection.rule().lists().stream().filter(it -> !filled.contains(it)).toList())
+            .orElse(null);
     this.site = site;
     this.selection = selection;
     this.stream = selection.rule().stream();
@@ -90,8 +103,8 @@ final class ArchivedRows {
     return new SavedEvent(seq, savedAtMs, new Event(timeMs, site, Arrays.asList(values)));
   }
 
-  /** The event with one list's answers replaced by those of its first version. */
-  Event answeredAnew(long seq, byte[] row, String list, SiteLists lists) {
+  /** The event with some lists' answers replaced by those of their first versions. */
+  Event answeredAnew(long seq, byte[] row, List<String> anew, SiteLists lists) {
     ByteReader in = new ByteReader(row);
     Event event = decode(seq, in).event();
     List<Value> values = new ArrayList<>(event.values());
@@ -102,7 +115,7 @@ final class ArchivedRows {
         lists.answeringRow(stream, 0, new Event(event.time(), site, List.copyOf(values)));
     for (int position : positions) {
       ListTest test = stream.columns().get(position).test();
-      if (test != null && test.list().equals(list)) {
+      if (test != null && anew.contains(test.list())) {
         values.set(position, answered.value(position));
       }
     }

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * All that a member keeps for its long lanes: an {@link Archive} of events for each selection, and
@@ -24,9 +25,13 @@ import java.util.TreeMap;
  * filled, and the store knows the last move that changed a history.
  */
 public final class Archives {
+  /** Enough to try every choice among a dozen lists. */
+  private static final int MOST_SOURCES = 1_000;
+
   final SortedStore store;
   final EventStore recent;
   final String site;
+  final long mostCandidates;
 
   private final Map<Long, Archive> archives = new TreeMap<>();
   private final List<Write> ofMove = new ArrayList<>();
@@ -41,6 +46,11 @@ public final class Archives {
   private long epoch;
 
   public Archives(String site, SortedStore store, EventStore recent, long step) {
+    this(site, store, recent, step, Candidates.MOST);
+  }
+
+  Archives(String site, SortedStore store, EventStore recent, long step, long mostCandidates) {
+    this.mostCandidates = mostCandidates;
     this.site = site;
     this.store = store;
     this.recent = recent;
@@ -63,9 +73,9 @@ public final class Archives {
    * is found again by a lane that has got a new id.
    */
   Archive of(Lane lane, Message.Catalog catalog, long nowMs) {
-    ArchivedRows rows = new ArchivedRows(site, Objects.requireNonNull(lane.selection()));
     List<String> filled =
         lane.lists().stream().filter(catalog.extras().getFilledListsList()::contains).toList();
+    ArchivedRows rows = new ArchivedRows(site, Objects.requireNonNull(lane.selection()), filled);
     long id = rows.digest(filled);
     Archive archive = archives.get(id);
     if (archive == null) {
@@ -74,29 +84,44 @@ public final class Archives {
       if (catalog.level().allows(FeatureLevel.V12)) {
         archive.keepsLookedUp = filled.size() < lane.lists().size();
         if (lane.withinMs() > Time.LONGEST_WHOLE_WINDOW_MS) {
-          beginReselection(archive, rows, filled, nowMs);
+          beginReselection(archive, rows, catalog.level(), nowMs);
         }
       }
+      archive.setRows(rows);
+      archive.keepCandidates(catalog.level(), archive.firstSeq(), archive.keptFromMs());
     }
     archive.setRows(rows);
     return archive;
   }
 
-  /** Looks for the archive that the same selection had until one of its lists was filled. */
+  /**
+   * Looks for the archive that the same selection had until some of its lists were filled, the
+   * fewest first.
+   */
   private void beginReselection(
-      Archive archive, ArchivedRows rows, List<String> filled, long nowMs) {
-    for (String list : filled) {
-      Archive source =
-          archives.get(rows.digest(filled.stream().filter(other -> !other.equals(list)).toList()));
-      if (source != null
-          && source.firstSeq() < recent.firstSeq()
-          && source.agreedSeq() >= recent.firstSeq()
-          && (source.keepsLookedUp || rows.selection.onlyLookedUp().isEmpty())
-          && rows.selection.outlastsFillingOf(list)) {
-        archive.reselectFrom(source, list, nowMs);
-        return;
+      Archive archive, ArchivedRows rows, FeatureLevel level, long nowMs) {
+    List<List<String>> earlier = List.of(rows.filled);
+    do {
+      earlier = earlier.stream().flatMap(Archives::withOneLess).distinct().toList();
+      for (List<String> before : earlier) {
+        Archive source = archives.get(rows.digest(before));
+        List<String> since = rows.filled.stream().filter(it -> !before.contains(it)).toList();
+        if (source != null
+            && source.firstSeq() < recent.firstSeq()
+            && source.agreedSeq() >= recent.firstSeq()
+            && (source.keepsLookedUp || rows.selection.onlyLookedUp().isEmpty())
+            && (level.allows(FeatureLevel.V13)
+                ? source.reselection() == null
+                : rows.selection.outlastsFillingOf(since.get(0)))) {
+          archive.reselectFrom(source, since, nowMs);
+          return;
+        }
       }
-    }
+    } while (level.allows(FeatureLevel.V13) && !earlier.isEmpty() && earlier.size() < MOST_SOURCES);
+  }
+
+  private static Stream<List<String>> withOneLess(List<String> lists) {
+    return lists.stream().map(list -> lists.stream().filter(it -> !it.equals(list)).toList());
   }
 
   Archive withId(long id) {

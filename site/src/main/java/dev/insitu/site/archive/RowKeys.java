@@ -24,7 +24,9 @@ public final class RowKeys {
     /** What a lane has said of each key, by slot. */
     HISTORIES,
     /** The events that it has pushed, by slot, key and number. */
-    PUSHES
+    PUSHES,
+    /** An archive's {@link Candidates}, by number. */
+    CANDIDATES
   }
 
   private static final int PREFIX_BYTES = 1 + Long.BYTES;
@@ -62,6 +64,17 @@ public final class RowKeys {
     byte[] next = Arrays.copyOf(prefix, length);
     next[length - 1]++;
     return next;
+  }
+
+  /** Visits the rows whose keys are this prefix and a number in a range. */
+  static void scan(
+      SortedStore store, byte[] prefix, long fromSeq, long untilSeq, Archive.RowVisitor visitor) {
+    if (fromSeq < untilSeq) {
+      store.scan(
+          and(prefix, fromSeq),
+          and(prefix, untilSeq),
+          (key, row) -> visitor.visit(numberOf(key), row));
+    }
   }
 
   static long ownerOf(byte[] row) {

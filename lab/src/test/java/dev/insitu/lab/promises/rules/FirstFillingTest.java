@@ -6,20 +6,22 @@ import static org.assertj.core.api.Assertions.within;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.ListUploads;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.testing.KnownBug;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.RaiseLevel;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long rules whose list gets its first entries after the sites' logs would have been trimmed. */
 @Tag("slow")
@@ -52,25 +54,13 @@ class FirstFillingTest {
   @CsvSource({"7 DAYS, 0", "7 DAYS, 2", "7 DAYS FROM NOW, 3"})
   void aRuleOfDaysKeepsTheEventsThatTheListDoesNotExcuse(String window, int restarts) {
     Stage stage = new Stage(STREAM + RULE.formatted("week", window, "NOT IN", 3));
-    // These take several beats to select anew.
-    stage.save(
-        "s0",
-        IntStream.range(0, 20_000).mapToObj(i -> "other" + i % 500).toList(),
-        1e-6,
-        stage.active().nowMs());
+    saveOthers(stage, 20_000);
     fillAfterTwoOldCalls(stage);
     stage.world.sites.get("s0").subList(0, restarts).forEach(Machine::kill);
     stage.world.sites.get("s0").subList(0, restarts).forEach(Machine::start);
     callAgain(stage);
 
-    assertThat(stage.alerts())
-        .singleElement()
-        .satisfies(
-            alert -> {
-              assertThat(alert.key()).isEqualTo("+1");
-              assertThat(alert.probability()).isCloseTo(0.729, within(1e-12));
-            });
-    assertThat(stage.gaps()).isEmpty();
+    assertOnlyAlerts(stage, "week+1");
   }
 
   @Test
@@ -89,29 +79,80 @@ class FirstFillingTest {
     assertThat(stage.gaps()).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "While a list is empty, a rule of days archives no event that must be in it",
-      withExceptions = KnownBug.class)
-  void aRuleOfDaysFindsTheEventsThatTheListBringsIn() {
-    Stage stage = new Stage(STREAM + RULE.formatted("week", "7 DAYS", "IN", 3));
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void aRuleOfDaysFindsTheEventsThatTheListBringsIn(int restarts) {
+    Stage stage =
+        new Stage(
+            STREAM
+                + rule("a", "7 DAYS", "caller IN LIST known")
+                + rule("b", "7 DAYS FROM NOW", "LOWER(caller) STARTS WITH LIST known")
+                + rule("c", "7 DAYS", "(CASE WHEN premium THEN caller ELSE '' END) IN LIST known"));
+    saveOthers(stage, 40_000);
     fillAfterTwoOldCalls(stage);
+    stage.world.sites.get("s0").subList(0, restarts).forEach(Machine::kill);
+    stage.world.sites.get("s0").subList(0, restarts).forEach(Machine::start);
     callAgain(stage);
 
-    assertThat(stage.gaps()).extracting(Command.Gap::rule).containsOnly("week");
-    KnownBug.breaks(
-        () -> assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+2"));
+    assertOnlyAlerts(stage, "a+2", "b+2", "c+2");
+  }
+
+  /** The site hears of a second list with the first, while it works on that, or long after. */
+  @Test
+  void soItDoesWhenTwoListsAreFilled() {
+    String where = "caller IN LIST %s AND caller NOT IN LIST other";
+    Stage stage =
+        new Stage(
+            STREAM
+                + "CREATE LIST other; CREATE LIST soon; CREATE LIST late;"
+                + rule("a", "7 DAYS", where.formatted("known"))
+                + rule("b", "7 DAYS", where.formatted("soon"))
+                + rule("c", "7 DAYS", where.formatted("late")));
+    saveOthers(stage, 100_000);
+    saveTwoOldCalls(stage);
+    Set<String> both = Set.of("+1", "+2");
+    stage.cut("s0");
+    ListUploads.fill(stage.world, Map.of("other", Set.of("+1"), "known", both));
+    stage.pass(200);
+    stage.heal("s0");
+    stage.pass(1_500);
+    ListUploads.fill(stage.world, Map.of("soon", both));
+    stage.pass(75 * 60_000);
+    ListUploads.fill(stage.world, Map.of("late", both));
+    callAgain(stage);
+
+    assertOnlyAlerts(stage, "a+2", "b+2", "c+2");
+  }
+
+  @Test
+  void aVersionThatDropsAListOrAddsFromNowKeepsItsEvents() {
+    String where = "(caller = '+1' OR caller IN LIST %s)";
+    Stage stage =
+        new Stage(
+            STREAM
+                + "CREATE LIST late;"
+                + rule("a", "7 DAYS FROM NOW", where.formatted("known"))
+                + rule("b", "7 DAYS FROM NOW", where.formatted("late"))
+                + rule("c", "7 DAYS", "caller = '+1'"));
+    fillAfterTwoOldCalls(stage);
+    Stream.of("a", "b", "c")
+        .forEach(name -> put(stage, rule(name, "7 DAYS FROM NOW", "caller = '+1'")));
+    // By then the first versions have left their lanes.
+    stage.pass(75 * 60_000);
+    ListUploads.fill(stage.world, Map.of("late", Set.of("+2")));
+    callAgain(stage);
+
+    assertOnlyAlerts(stage, "a+1", "b+1", "c+1");
+    assertThat(stage.alerts()).extracting(Command.Alert::version).containsOnly(2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"7 DAYS", "7 DAYS FROM NOW"})
-  void suchARuleGetsADatedGapAndCanStillBeEdited(String window) {
-    Stage stage = new Stage(STREAM + RULE.formatted("week", window, "IN", 3));
+  void atLevel12SuchARuleGetsADatedGapAndCanStillBeEdited(String window) {
+    Stage stage = atLevel12(RULE.formatted("week", window, "IN", 3));
     fillAfterTwoOldCalls(stage);
     stage.pass(10_000);
-    Command put =
-        new Command.PutRule(RULE.formatted("week", window, "IN", 4), stage.active().nowMs());
-    var unused = stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    put(stage, RULE.formatted("week", window, "IN", 4));
     stage.pass(20_000);
     stage.save("s0", Collections.nCopies(4, "+2"), 1, stage.active().nowMs());
     stage.pass(3_000);
@@ -120,9 +161,70 @@ class FirstFillingTest {
     assertThat(stage.gaps()).isNotEmpty().allMatch(gap -> gap.fromMs() >= 0);
   }
 
-  private static void fillAfterTwoOldCalls(Stage stage) {
+  @Test
+  void anOlderArchiveKeepsSuchEventsOnceTheLevelIsRaised() {
+    Stage stage = atLevel12(RULE.formatted("week", "7 DAYS", "IN", 3));
+    stage.pass(5_000);
+    append(
+        stage,
+        new Command.Envelope(
+            CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(13)).build()));
+    stage.pass(3 * 60_000);
+    stage.save("s0", List.of("+2", "+2"), 1, stage.active().nowMs());
+    fillAfterTwoOldCalls(stage);
+    stage.pass(40_000);
+    stage.save("s0", List.of("+2"), 1, stage.active().nowMs());
+    stage.pass(5_000);
+
+    // The window reaches back before the raise, so only a certain hit has a known probability.
+    assertThat(stage.alerts()).extracting(Command.Alert::probability).containsExactly(1.0);
+  }
+
+  private static Stage atLevel12(String rule) {
+    return new Stage(STREAM + rule, 1, world -> world.level = FeatureLevel.V12);
+  }
+
+  private static String rule(String name, String window, String where) {
+    return """
+        CREATE RULE %s ON calls PARTITION BY caller WITHIN %s
+        WHERE premium AND %s HAVING COUNT(*) >= 3 WITH PROBABILITY >= 0.6;"""
+        .formatted(name, window, where);
+  }
+
+  private static void put(Stage stage, String rule) {
+    append(stage, new Command.PutRule(rule, stage.active().nowMs()));
+  }
+
+  private static void append(Stage stage, Command command) {
+    var unused = stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(command)));
+  }
+
+  private static void assertOnlyAlerts(Stage stage, String... rulesAndKeys) {
+    assertThat(stage.alerts())
+        .allSatisfy(alert -> assertThat(alert.probability()).isCloseTo(0.729, within(1e-12)))
+        .map(alert -> alert.rule() + alert.key())
+        .containsExactlyInAnyOrder(rulesAndKeys);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  /** These take several beats to select anew. */
+  private static void saveOthers(Stage stage, int count) {
+    for (int saved = 0; saved < count; saved += 20_000) {
+      stage.save(
+          "s0",
+          IntStream.range(0, 20_000).mapToObj(i -> "other" + i % 500).toList(),
+          1e-6,
+          stage.active().nowMs());
+    }
+  }
+
+  private static void saveTwoOldCalls(Stage stage) {
     stage.save("s0", List.of("+1", "+1", "+2", "+2"), 0.9, stage.active().nowMs());
     stage.pass(85 * 60_000);
+  }
+
+  private static void fillAfterTwoOldCalls(Stage stage) {
+    saveTwoOldCalls(stage);
     ListUploads.fill(stage.world, Map.of("known", Set.of("+2")));
     stage.pass(1_500);
   }
