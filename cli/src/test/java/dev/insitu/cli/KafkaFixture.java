@@ -70,7 +70,7 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
   Failover failover = Failover.NONE;
   String firstAddresses = "";
   volatile long passedMs;
-  volatile boolean hearsCoordinators = true;
+  volatile long lastConfirmedMs = Long.MAX_VALUE;
   volatile Batch lastSaved;
   volatile Schema stream = CALLS;
   FeatureLevel level = FeatureLevel.NEWEST;
@@ -239,7 +239,7 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
             source,
             this,
             () -> completedFuture(bookmarks),
-            (version, atMs) -> hearsCoordinators)
+            (version, atMs) -> atMs <= lastConfirmedMs)
         .work(this);
   }
 

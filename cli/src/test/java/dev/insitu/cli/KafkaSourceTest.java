@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.ingest.KeptFields;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -272,7 +273,7 @@ class KafkaSourceTest extends KafkaFixture {
       TestCluster.await(() -> !saved.isEmpty());
       assertThat(lastSaved.stream()).isEqualTo(CALLS);
 
-      hearsCoordinators = false;
+      lastConfirmedMs = monotonicMs() - Time.NOTICE_MS - 1;
       producer.send(new ProducerRecord<>("kept", 0, null, WITH_CHANNEL)).get();
       turn.get();
     }

@@ -48,9 +48,6 @@ public final class KafkaSource implements Connector {
   private static final Map<String, Object> CONSUMER =
       Map.of("max.poll.records", 16, "metadata.max.age.ms", CHECKPOINT_MS);
 
-  /** For so long the coordinators' word holds that a field which was left out is no column. */
-  private static final long CONFIRMED_MS = 5_000;
-
   /** Asks the coordinators whether the site has heard of every change of its streams. */
   public interface CatalogCheck {
     /**
@@ -260,8 +257,9 @@ public final class KafkaSource implements Connector {
       }
       Batch.Bookmark move = backlog.move(batch);
       Batch events;
+      // A column that is added after the coordinators' word counts only once its notice is over.
       if (!extra.isEmpty()
-          && mayLackColumns(catalogVersion, fetchedMs - (hasNewField ? 0 : CONFIRMED_MS))) {
+          && mayLackColumns(catalogVersion, fetchedMs - (hasNewField ? 0 : Time.NOTICE_MS))) {
         events =
             new Batch(KeptFields.addTo(intake.stream()), null, move, 0, extraFields.keep(batch));
       } else {

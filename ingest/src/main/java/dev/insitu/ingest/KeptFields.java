@@ -8,7 +8,6 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +22,10 @@ import java.util.function.UnaryOperator;
  * takes its value from there.
  */
 public final class KeptFields {
-  /** For one event, so that a long cut does not fill the site's disks with what no rule reads. */
-  private static final int MOST_CHARACTERS = 2048;
+  /** A longer value fits a column only if it fits {@link #WIDEST}. */
+  private static final int SHORT_CHARACTERS = 1024;
+
+  private static final Schema.Column WIDEST = new Schema.Column("?", Schema.Type.UNCERTAIN_TEXT);
 
   /** No declared column can have this name. */
   private static final Schema.Column COLUMN = new Schema.Column("?", Schema.Type.TEXT);
@@ -47,20 +48,17 @@ public final class KeptFields {
   /**
    * The event with these fields, each of which is JSON.
    *
-   * @param dropped gets the names of the longest, if there is no room for all
+   * @param dropped gets the names of those that are too long for any column
    */
   public static Event keep(
       Event event, Map<String, CharSequence> fields, Consumer<String> dropped) {
-    List<Map.Entry<String, CharSequence>> shortestFirst = new ArrayList<>(fields.entrySet());
-    shortestFirst.sort(
-        Comparator.comparingInt(it -> it.getKey().length() + it.getValue().length()));
     StringJoiner object = new StringJoiner(",", "{", "}");
-    for (Map.Entry<String, CharSequence> field : shortestFirst) {
-      StringBuilder member = new StringBuilder("\"");
-      JsonStringEncoder.getInstance().quoteAsString(field.getKey(), member);
-      member.append("\":").append(field.getValue());
-      if (object.length() + member.length() < MOST_CHARACTERS) {
-        object.add(member);
+    for (Map.Entry<String, CharSequence> field : fields.entrySet()) {
+      CharSequence value = field.getValue();
+      if (value.length() <= SHORT_CHARACTERS || valueOf(WIDEST, value).isPresent()) {
+        StringBuilder member = new StringBuilder("\"");
+        JsonStringEncoder.getInstance().quoteAsString(field.getKey(), member);
+        object.add(member.append("\":").append(value));
       } else {
         dropped.accept(field.getKey());
       }

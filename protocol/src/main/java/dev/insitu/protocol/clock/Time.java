@@ -32,6 +32,9 @@ public final class Time {
   /** Sites keep all of their events for no longer window. Beyond it they have only archives. */
   public static final long LONGEST_WHOLE_WINDOW_MS = 86_400_000;
 
+  /** Sites have so long to hear of a change of a stream, or of a deletion, before it counts. */
+  public static final long NOTICE_MS = 2_000;
+
   /**
    * The bounds of claims, pulls and limits are multiples of this where they can be: it is cheaper.
    */

@@ -63,6 +63,25 @@ class KeptFieldsTest {
   }
 
   @Test
+  void allThatAColumnCouldTakeIsKept() {
+    String text = "\"" + "\\u00e9".repeat(512) + "\"";
+    String choice = "{\"%s\":0.5,\"%s\":0.5}".formatted("a".repeat(1_024), "b".repeat(1_024));
+    StringBuilder fields = new StringBuilder("{\"n\":1,\"z\":" + choice);
+    for (int other = 0; other < 150; other++) {
+      fields.append(",\"other").append(other).append("\":").append(text);
+    }
+    byte[] record = (fields + ",\"x\":" + text + ",\"y\":" + text + "}").getBytes(UTF_8);
+    save(record);
+    Schema later =
+        Script.parseStream(
+            "CREATE STREAM s (n INT, x TEXT NULL, y TEXT NULL, z UNCERTAIN TEXT NULL)");
+    store.adopt(List.of(later));
+
+    assertThat(store.get(0).event())
+        .isEqualTo(BatchFormat.decodeRecord(record, intake(later), extra -> {}).get(0));
+  }
+
+  @Test
   void aValueOfAnotherTypeSpoilsNoOther() {
     save("{\"n\":1,\"x\":{\"a\":[2]},\"y\":4}".getBytes(UTF_8));
     store.adopt(
