@@ -210,6 +210,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [One Kafka record could exhaust a heap](huge-kafka-record.md)
 - [A backlog's open keys took more heap than was counted](open-keys-outgrew-the-heap.md)
 - [A flood over many keys](flood-over-many-keys.md)
+- [A flood of ever new source names had other tokens' senders refused](sources-of-other-tokens.md)
 - [Keys that waited for a lagging rule filled a coordinator's memory](keys-that-wait-for-a-lagging-rule.md)
 - [Compiling many of the largest rules holds up other alerts](compiling-many-large-rules.md)
 - [A node with a detour to a removed node could not start](dialing-a-removed-node.md)

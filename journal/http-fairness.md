@@ -44,4 +44,5 @@ time, each connection's next step waits for a pass over the sockets, and batches
 ## What is left
 
 Clients that share a token can't be told apart if they invent sources and really keep sending: a large batch then loses to many small ones.
+An address is no remedy, as a gateway gives many senders one, and a sender may have many.
 A long poll whose connection was evicted is kept until its wait ends.

@@ -103,8 +103,9 @@ final class EventRoutes {
             request.thread());
   }
 
+  /** Each token has sources of its own, so none is refused for what another token sends. */
   private static String sourceOf(Request request) {
-    return request.header("Source").orElse(request.connection());
+    return request.header("Source").orElse(request.connection()) + "@" + request.caller().token();
   }
 
   private CompletableFuture<Reply> save(Request request) {

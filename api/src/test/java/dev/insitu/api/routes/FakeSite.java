@@ -52,7 +52,7 @@ class FakeSite extends FakeNode implements SiteApi {
   @Override
   public CompletableFuture<Receipt> save(Batch batch, String source) {
     Optional<Receipt> earlier = Optional.ofNullable(batch.identity()).flatMap(this::find);
-    if (earlier.isEmpty() && source.equals(refusedSource)) {
+    if (earlier.isEmpty() && source.startsWith(refusedSource + "@")) {
       refusals.incrementAndGet();
       return CompletableFuture.failedFuture(Problem.overloaded("busy"));
     }

@@ -4,7 +4,6 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.List;
@@ -86,7 +85,7 @@ public final class AdmissionControl {
 
   /** Charges the load to the source, if it can be admitted. */
   public Verdict admit(String source, Load load) {
-    Charge charge = new Charge(KeyedHash.shared(source), load);
+    Charge charge = new Charge(Charge.sourceOf(source), load);
     if (!filter.admits(charge.source(), load.filterUnits())) {
       return Verdict.FILTER_IS_BUSY;
     }

@@ -1,11 +1,5 @@
 package dev.insitu.site.admission;
 
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.NavigableSet;
-import java.util.TreeSet;
-
 /**
  * A model of one resource's queue. It holds no work, only each source's backlog, and drains all
  * backlogs at equal speed. A source is admitted while little would be served ahead of its batch in
@@ -30,16 +24,13 @@ final class FairQueue {
   /** But they are no more than so many seconds' worth, or a cut would not tell for minutes. */
   private static final double LONGEST_BURST_SECONDS = 15;
 
-  /** A source's backlog ends when every busy source has been served this much. */
-  private record Backlog(long source, double end) {}
-
   private final double usualRate;
-  private final Map<Long, Backlog> bySource = new HashMap<>();
-  private final NavigableSet<Backlog> shortestFirst =
-      new TreeSet<>(Comparator.comparingDouble(Backlog::end).thenComparingLong(Backlog::source));
+  private final Backlogs ofSources = new Backlogs();
+
+  /** The same load by token, so that one which invents sources crowds out only its own. */
+  private final Backlogs ofTokens = new Backlogs();
 
   private double rate;
-  private double served;
   private double drainedInBeat;
   private double usedRate;
 
@@ -64,36 +55,17 @@ final class FairQueue {
     return rate;
   }
 
-  /**
-   * Whether at most a second's work is ahead of this load. The source's own backlog counts twice,
-   * so one source alone fills only half of the queue, and leaves room for another's large batch.
-   */
+  /** Whether at most a second's work is ahead of this load, among sources or among tokens. */
   boolean admits(long source, double load) {
     double limit =
         Math.max(rate, Math.min(SMALLEST_LIMIT * usualRate, LONGEST_BURST_SECONDS * rate));
-    double own = backlogOf(source);
-    double ahead = own;
-    int longer = shortestFirst.size();
-    for (Backlog other : shortestFirst) {
-      double backlog = other.end() - served;
-      if (backlog >= own + load || ahead > limit) {
-        break;
-      }
-      ahead += backlog;
-      longer--;
-    }
-    return ahead + longer * (own + load) <= limit;
+    return ofSources.fits(source, load, limit)
+        || ofTokens.fits(Charge.tokenOf(source), load, limit);
   }
 
   void add(long source, double load) {
-    if (load > 0) {
-      Backlog longer = new Backlog(source, served + backlogOf(source) + load);
-      Backlog earlier = bySource.put(source, longer);
-      if (earlier != null) {
-        shortestFirst.remove(earlier);
-      }
-      shortestFirst.add(longer);
-    }
+    ofSources.add(source, load);
+    ofTokens.add(Charge.tokenOf(source), load);
   }
 
   /** Notes load that was paced elsewhere. It waits for nothing, but shows what can be borne. */
@@ -102,20 +74,8 @@ final class FairQueue {
   }
 
   void drain(double seconds) {
-    double left = rate * seconds;
-    while (left > 0 && !shortestFirst.isEmpty()) {
-      Backlog shortest = shortestFirst.first();
-      double untilItEnds = (shortest.end() - served) * shortestFirst.size();
-      double step = Math.min(left, untilItEnds);
-      served += step / shortestFirst.size();
-      drainedInBeat += step;
-      left -= step;
-      if (step == untilItEnds) {
-        shortestFirst.remove(shortest);
-        bySource.remove(shortest.source());
-      }
-    }
-    served = shortestFirst.isEmpty() ? 0 : served;
+    drainedInBeat += ofSources.drain(rate * seconds);
+    ofTokens.drain(rate * seconds);
   }
 
   /** The real queue is too long. Lowers the rate below what is being used, down to a floor. */
@@ -159,10 +119,5 @@ final class FairQueue {
 
   private boolean isConfirmed() {
     return beatsSinceConfirmed <= FEEDBACK_BEATS + 1;
-  }
-
-  private double backlogOf(long source) {
-    Backlog backlog = bySource.get(source);
-    return backlog == null ? 0 : backlog.end() - served;
   }
 }

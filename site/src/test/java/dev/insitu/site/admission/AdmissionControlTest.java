@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.testing.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,6 +12,9 @@ import java.util.SplittableRandom;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Senders offer batches a hundred times a second, to a site that starts at 8,000 pushes a second.
@@ -60,6 +64,38 @@ class AdmissionControlTest {
         });
     assertThat(pushed.get("all")).isLessThan(20_000);
     assertThat(refused).doesNotContainKey("light");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFloodOfEverNewNamesHoldsUpNoOtherToken(boolean memoryIsShort) {
+    floodUnderNewNames(memoryIsShort, "light@other");
+
+    assertThat(refused).doesNotContainKey("light@other");
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a token tells senders apart", withExceptions = KnownBug.class)
+  void aFloodOfEverNewNamesHoldsUpNoSourceOfItsOwnToken() {
+    floodUnderNewNames(true, "light@shared");
+
+    KnownBug.breaks(() -> assertThat(refused).doesNotContainKey("light@shared"));
+  }
+
+  private void floodUnderNewNames(boolean memoryIsShort, String light) {
+    Load load = memoryIsShort ? ONE_CALL : new Load(1_000, 10);
+    run(
+        60,
+        tick -> {
+          member.receive(
+              memoryIsShort ? Message.Backpressure.MEMORY_SHORT : new Message.Backpressure(500));
+          for (int name = 0; name < 20; name++) {
+            member.admit(tick + "-" + name + "@shared", load);
+          }
+          if (tick % 50 == 0) {
+            offer(light, load);
+          }
+        });
   }
 
   @Test
