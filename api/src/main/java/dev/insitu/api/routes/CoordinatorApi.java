@@ -40,8 +40,13 @@ public interface CoordinatorApi extends NodeApi {
    * When and on what terms a change of a rule was asked for.
    *
    * @param set the puts that this one becomes live with
+   * @param restoresMs if a restore asks, when a user made the change that it brings back
    */
-  record Asked(ChangeRequest request, Precondition precondition, Optional<ChangeSetId> set) {}
+  record Asked(
+      ChangeRequest request,
+      Precondition precondition,
+      Optional<ChangeSetId> set,
+      Optional<Long> restoresMs) {}
 
   /** The next offset of the alert log, and how the sites are doing. */
   record Standing(long records, OverviewCollector.View view) {}

@@ -210,7 +210,8 @@ final class RuleRoutes {
     return new CoordinatorApi.Asked(
         ChangeRequest.of(request),
         Precondition.of(request),
-        request.header("Change-Set").map(RuleRoutes::changeSet));
+        request.header("Change-Set").map(RuleRoutes::changeSet),
+        request.header("Restores-Change-At").map(it -> Request.number("Restores-Change-At", it)));
   }
 
   private static ChangeSetId changeSet(String header) {

@@ -182,7 +182,7 @@ final class VersionRoutes {
     Precondition unchanged =
         new Precondition(List.of(RuleVersion.tag(shadow.version(), shadow.text())), List.of());
     CoordinatorApi.Asked deletion =
-        new CoordinatorApi.Asked(asked.request(), unchanged, Optional.empty());
+        new CoordinatorApi.Asked(asked.request(), unchanged, Optional.empty(), Optional.empty());
     return statusOf(rule.name())
         .thenCompose(
             status ->

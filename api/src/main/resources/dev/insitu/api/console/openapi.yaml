@@ -257,6 +257,7 @@ paths:
       - {name: If-Match, in: header, schema: {type: string}, description: A change gets 412 unless the rule has this ETag.}
       - {name: If-None-Match, in: header, schema: {type: string}, description: "With *, a put gets 412 if the rule exists."}
       - {name: Change-Set, in: header, schema: {type: string}, description: "ID/N: the N puts with this value become live together, or not at all."}
+      - {name: Restores-Change-At, in: header, schema: {type: integer}, description: "A restore dates its put back to the user's change. Epoch milliseconds."}
     get:
       summary: One rule, with its ETag
       tags: [coordinator]
@@ -661,7 +662,7 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {standing: {enum: [same, older, changed, unknown]}}
+                properties: {standing: {enum: [same, alike, older, changed, unknown]}}
                 additionalProperties: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /v1/explain:

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.backup.BackupReader;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.Progress;
+import dev.insitu.coordinator.backup.SplitCases;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BackupPiece;
@@ -15,18 +16,20 @@ import java.util.List;
 import java.util.Map;
 
 /** What a backup holds. To read that is to check the whole file. */
-record Contents(BackupHead head, long bytes, Map<String, Long> counts) {
+record Contents(BackupHead head, long bytes, Map<String, Long> counts, SplitCases split) {
   static Contents of(Path file) throws IOException {
     try (BackupReader reader = new BackupReader(file);
         Progress progress = new Progress("checking", Files.size(file) >> 20, " MB")) {
       BackupHead head = reader.next().getHead();
-      Contents contents = new Contents(head, Files.size(file), new LinkedHashMap<>());
+      Contents contents =
+          new Contents(head, Files.size(file), new LinkedHashMap<>(), new SplitCases());
       contents.add("streams", head.getStreamsCount());
       List.of("rules", "rule_versions", "lists", "list_entries")
           .forEach(kind -> contents.add(kind, 0));
 
       for (BackupPiece piece = reader.next(); !piece.hasEnd(); piece = reader.next()) {
         contents.add("rules", piece.getRule().getWanted() ? 1 : 0);
+        contents.split.note(piece);
         contents.add("lists", piece.getList().getLast() ? 1 : 0);
         long count =
             (piece.hasRule() ? 1L : 0L)

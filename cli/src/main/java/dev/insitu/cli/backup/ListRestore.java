@@ -105,8 +105,12 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
     String standing = standingOf(list);
     if (standing.equals("same")) {
       return "present";
+    }
+    SavedList onlyLost = SavedList.newBuilder().setOnlyLostReasons(true).build();
+    if (standing.equals("alike")) {
+      return sendAnnotations(onlyLost) ? "restored" : "present";
     } else if (!standing.equals("older") && !overwrite) {
-      sendAnnotations(SavedList.newBuilder().setOnlyLostReasons(true).build());
+      sendAnnotations(onlyLost);
       return "kept";
     }
     Query query = list.getSize() == 0 ? Query.NONE.with("empty", true) : Query.NONE;
@@ -129,14 +133,17 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
     return "restored";
   }
 
-  private void sendAnnotations(SavedList conditions) throws IOException, InterruptedException {
+  /** Returns whether the list lacked any. */
+  private boolean sendAnnotations(SavedList conditions) throws IOException, InterruptedException {
+    boolean lacked = false;
     try (InputStream notes = new BufferedInputStream(Files.newInputStream(annotations))) {
       for (BackupPiece piece = BackupPiece.parseDelimitedFrom(notes);
           piece != null;
           piece = BackupPiece.parseDelimitedFrom(notes)) {
         SavedList.Builder part = piece.getList().toBuilder().mergeFrom(conditions);
-        steps.send(BackupPiece.newBuilder().setList(part).build());
+        lacked |= steps.send(BackupPiece.newBuilder().setList(part).build()).has("restored");
       }
     }
+    return lacked;
   }
 }

@@ -52,7 +52,8 @@ public final class RestoreCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
     file = Rereadable.of(file);
-    RestoreSteps steps = new RestoreSteps(coordinators, Contents.of(file).head());
+    Contents contents = Contents.of(file);
+    RestoreSteps steps = new RestoreSteps(coordinators, contents.head(), contents.split());
     List<Schema> lacking = lackingStreams(steps);
     ObjectNode report = Output.JSON.createObjectNode();
     RuleRestore rules = new RuleRestore(coordinators, output, overwrite, report.putObject("rules"));
@@ -64,8 +65,9 @@ public final class RestoreCommand implements Callable<Integer> {
         coordinators.change("PUT", "/v1/streams/" + Nodes.segment(stream.name()), stream.text());
       }
       for (piece = reader.next(); piece.hasRule(); piece = reader.next()) {
-        restore(steps, piece, report);
-        rules.add(piece.getRule());
+        if (!restore(steps, piece, report).has("abandoned")) {
+          rules.add(piece.getRule(), steps.head().getTakenMs());
+        }
       }
       ObjectNode lists = report.putObject("lists");
       for (; piece.hasList(); piece = reader.next()) {
@@ -73,9 +75,7 @@ public final class RestoreCommand implements Callable<Integer> {
             piece.getList().getName(), ListRestore.run(steps, piece.getList(), reader, overwrite));
       }
       // Detection comes back before the history does.
-      for (SavedRule restored : rules.put(steps.head().getTakenMs())) {
-        steps.send(BackupPiece.newBuilder().setRule(restored).build());
-      }
+      tell(steps, rules.put(steps.head().getTakenMs()));
       restoreRest(RestorePass.ALL_BUT_OPEN_CASES, steps, piece, reader, report, progress);
     }
     try (BackupReader reader = new BackupReader(file);
@@ -84,8 +84,17 @@ public final class RestoreCommand implements Callable<Integer> {
           RestorePass.OPEN_CASES, steps, checkedHead(reader, steps), reader, report, progress);
     }
     boolean allLive = rules.await();
+    tell(steps, rules.fallBack(steps.head().getTakenMs()));
+    allLive &= rules.await();
     output.result(report, () -> print(report));
     return allLive ? 0 : Failures.FOUND_WANTING;
+  }
+
+  private static void tell(RestoreSteps steps, List<SavedRule> restored)
+      throws IOException, InterruptedException {
+    for (SavedRule version : restored) {
+      steps.send(BackupPiece.newBuilder().setRule(version).build());
+    }
   }
 
   private BackupPiece checkedHead(BackupReader reader, RestoreSteps steps) throws IOException {
@@ -105,7 +114,7 @@ public final class RestoreCommand implements Callable<Integer> {
       Progress progress)
       throws IOException, InterruptedException {
     for (BackupPiece piece = first; !piece.hasEnd(); piece = reader.next()) {
-      Optional<BackupPiece> part = pass.partOf(piece);
+      Optional<BackupPiece> part = pass.partOf(piece, steps.split());
       if (part.isPresent()) {
         restore(steps, part.get(), report);
       }
@@ -134,7 +143,7 @@ public final class RestoreCommand implements Callable<Integer> {
     return lacking;
   }
 
-  private void restore(RestoreSteps steps, BackupPiece piece, ObjectNode report)
+  private JsonNode restore(RestoreSteps steps, BackupPiece piece, ObjectNode report)
       throws IOException, InterruptedException {
     JsonNode outcomes = steps.send(piece);
     ObjectNode sums = report.withObjectProperty(Contents.kindOf(piece));
@@ -147,6 +156,7 @@ public final class RestoreCommand implements Callable<Integer> {
           "version %d of %s has another text in this cluster; each alert keeps the text that raised it"
               .formatted(piece.getRule().getVersion(), piece.getRule().getName()));
     }
+    return outcomes;
   }
 
   private void print(JsonNode report) {

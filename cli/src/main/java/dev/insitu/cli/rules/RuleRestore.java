@@ -13,6 +13,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,6 +30,7 @@ public final class RuleRestore {
   private final boolean overwrite;
   private final ObjectNode outcomes;
   private final Map<String, SavedRule> wanted = new TreeMap<>();
+  private final Map<String, SavedRule> inForce = new TreeMap<>();
   private final Map<String, RulePreparation> preparing = new LinkedHashMap<>();
 
   /** It says in a word what becomes of each rule, under that rule's name in {@code outcomes}. */
@@ -39,19 +41,43 @@ public final class RuleRestore {
     this.outcomes = outcomes;
   }
 
-  public void add(SavedRule version) {
+  /** The version in force is wanted, unless a later one was preparing. */
+  public void add(SavedRule version, long backedUpMs) {
     if (version.getWanted()) {
       wanted.put(version.getName(), version);
+    } else if (version.getUntilMs() == backedUpMs) {
+      inForce.put(version.getName(), version);
     }
   }
 
   /** Returns the versions that now stand for the backup's, which the cluster must be told of. */
   public List<SavedRule> put(long backedUpMs) throws IOException, InterruptedException {
+    inForce.forEach(wanted::putIfAbsent);
+    return put(wanted.values(), backedUpMs);
+  }
+
+  /**
+   * Call it after {@link #await}. Where a version that was preparing is refused, this puts the one
+   * that was in force, and returns as {@link #put} does.
+   */
+  public List<SavedRule> fallBack(long backedUpMs) throws IOException, InterruptedException {
+    List<SavedRule> earlier =
+        inForce.values().stream()
+            .filter(it -> !wanted.containsValue(it))
+            .filter(it -> outcomes.path(it.getName()).asText().equals("refused"))
+            .toList();
+    earlier.forEach(
+        it -> output.note(it.getName() + " gets the version that was in force instead"));
+    return earlier.isEmpty() ? List.of() : put(earlier, backedUpMs);
+  }
+
+  private List<SavedRule> put(Collection<SavedRule> versions, long backedUpMs)
+      throws IOException, InterruptedException {
     List<SavedRule> restored = new ArrayList<>();
     List<Schema> streams = StreamsCommand.fetch(coordinators);
     RulesUpdate rules = new RulesUpdate(coordinators, output, Query.NONE);
     RulesUpdate shadows = new RulesUpdate(coordinators, output, Query.NONE.with("shadow", true));
-    for (SavedRule saved : wanted.values()) {
+    for (SavedRule saved : versions) {
       String name = saved.getName();
       Rule rule = Script.parseRule(Shadow.plainText(saved.getText()), streams);
       RulesUpdate update = Shadow.isShadow(name) ? shadows : rules;
@@ -68,7 +94,10 @@ public final class RuleRestore {
       } else if (changed && !overwrite) {
         outcomes.put(name, "kept");
       } else {
-        version = put(name, rule, update);
+        version =
+            changed
+                ? put(name, rule, update)
+                : put(name, rule, update, "Restores-Change-At", Long.toString(changedMs));
       }
       if (version.isPresent() && !changed) {
         restored.add(
@@ -82,13 +111,13 @@ public final class RuleRestore {
     return restored;
   }
 
-  private OptionalInt put(String name, Rule rule, RulesUpdate update)
+  private OptionalInt put(String name, Rule rule, RulesUpdate update, String... headers)
       throws IOException, InterruptedException {
     try {
       for (String list : rule.lists()) {
         ListsCommand.create(coordinators, list);
       }
-      JsonNode put = update.put(List.of(rule)).get(0);
+      JsonNode put = update.put(List.of(rule), headers).get(0);
       preparing.put(name, new RulePreparation(coordinators, output, put, rule.text()));
       return OptionalInt.of(put.get("version").asInt());
     } catch (Nodes.Refused refused) {
@@ -105,6 +134,7 @@ public final class RuleRestore {
           put.getKey(),
           put.getValue().await((rule, words) -> output.note(words)) ? "restored" : "refused");
     }
+    preparing.clear();
     return outcomes.valueStream().noneMatch(outcome -> outcome.asText().equals("refused"));
   }
 }

@@ -95,11 +95,13 @@ final class RulesUpdate {
   }
 
   /** Returns the answer to each put. If one fails, those before it are taken back. */
-  List<JsonNode> put(List<Rule> rules) throws IOException, InterruptedException {
+  List<JsonNode> put(List<Rule> rules, String... moreHeaders)
+      throws IOException, InterruptedException {
     String set = UUID.randomUUID() + "/" + rules.size();
     List<JsonNode> puts = new ArrayList<>();
     for (Rule rule : rules) {
       List<String> headers = new ArrayList<>(identity);
+      headers.addAll(List.of(moreHeaders));
       JsonNode listed = listed(rule);
       if (listed.isMissingNode()) {
         headers.addAll(List.of("If-None-Match", "*"));

@@ -115,7 +115,11 @@ public final class BackupPieces {
           if (current != null && current.version() == version) {
             saved.setFromMs(current.fromMs()).setUntilMs(takenMs);
           }
-          named.running().forEach(running -> saved.setWanted(running.version() == version));
+          RuleVersion wanted =
+              rules.awaitsFurtherPuts(named)
+                  ? current
+                  : named.running().stream().reduce((earlier, later) -> later).orElse(null);
+          saved.setWanted(wanted != null && wanted.version() == version);
           restored.changedMs(name, version, saved.getText()).ifPresent(saved::setChangedMs);
           return BackupPiece.newBuilder().setRule(saved);
         });

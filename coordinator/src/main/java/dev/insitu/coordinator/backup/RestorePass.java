@@ -16,7 +16,7 @@ public enum RestorePass {
   OPEN_CASES;
 
   /** What this pass restores of a piece. */
-  public Optional<BackupPiece> partOf(BackupPiece piece) {
+  public Optional<BackupPiece> partOf(BackupPiece piece, SplitCases split) {
     if (!piece.hasCases()) {
       return this == OPEN_CASES ? Optional.empty() : Optional.of(piece);
     }
@@ -24,6 +24,7 @@ public enum RestorePass {
         piece.getCases().getCasesList().stream()
             .filter(
                 it -> (it.getHead().getStatus() == CaseStatus.CASE_OPEN) == (this == OPEN_CASES))
+            .map(split::completed)
             .toList();
     return Optional.of(
         BackupPiece.newBuilder().setCases(SavedCases.newBuilder().addAllCases(cases)).build());

@@ -7,6 +7,7 @@ import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.cases.CaseMerge;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.catalog.RuleHistory;
+import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -52,6 +53,9 @@ import java.util.stream.Collectors;
 public final class RestorePlanner {
   private static final int COMMAND_BYTES = 16 << 10;
 
+  /** Twice as long as a version prepares, unless no site can be reached. */
+  private static final long PREPARING_MS = 120_000;
+
   /** What becomes of a version, a record or a case. */
   public enum Outcome {
     RESTORED,
@@ -59,6 +63,8 @@ public final class RestorePlanner {
     MOVED,
     /** A version whose number has another text here. */
     CLASHING,
+    /** A version that was preparing, and that this cluster has since refused or dropped. */
+    ABANDONED,
     PRESENT,
     /** Retention has gone past it. */
     EXPIRED
@@ -67,6 +73,8 @@ public final class RestorePlanner {
   /** How the cluster's list stands to that of the backup. */
   public enum ListStanding {
     SAME,
+    /** It has the same entries as of the same change, but may lack some reasons or expiries. */
+    ALIKE,
     OLDER,
     CHANGED,
     /** The log has lost it, and no site has told of its version yet. */
@@ -121,6 +129,10 @@ public final class RestorePlanner {
 
   private void plan(SavedRule saved) {
     RuleHistory.parse(saved);
+    if (wasAbandoned(saved)) {
+      count(Outcome.ABANDONED);
+      return;
+    }
     count(
         state
             .ruleSet()
@@ -129,6 +141,22 @@ public final class RestorePlanner {
             .map(own -> own.text().equals(saved.getText()) ? Outcome.PRESENT : Outcome.CLASHING)
             .orElse(Outcome.RESTORED));
     add(CommandBody.newBuilder().setRestoreRule(saved));
+  }
+
+  /** A log that has heard of the put, or of a later change, knows what has become of it. */
+  private boolean wasAbandoned(SavedRule saved) {
+    RuleSet rules = state.ruleSet();
+    String name = saved.getName();
+    return saved.getWanted()
+        && !saved.hasFromMs()
+        && rules.lastAskedMs(name) > head.getTakenMs() - PREPARING_MS
+        && rules.rule(name).running().stream()
+            .noneMatch(it -> it.rule().text().equals(saved.getText()))
+        && rules.history().versionsOf(name).stream()
+            .noneMatch(
+                it ->
+                    it.text().equals(saved.getText())
+                        && it.untilMs().orElse(0) > head.getTakenMs());
   }
 
   /**
@@ -148,6 +176,7 @@ public final class RestorePlanner {
                 .setEntry(entry.toBuilder().clearVersion())
                 .setAtMs(own.getVersion().getChangedMs())
                 .setRestores(true);
+        count(Outcome.RESTORED);
         commands.add(
             ListCommands.edit(
                 logChecksPlans() ? edit.setOnlyOver(found.getVersion().getNumber()) : edit));
@@ -160,10 +189,14 @@ public final class RestorePlanner {
    * restore's, that of one which was interrupted, or a recovery from the sites.
    */
   private static boolean isUploadOf(SavedList saved, ListHead own) {
-    ListVersion upload = own.getBaseVersion();
     return saved.getOnlyLostReasons()
-        ? upload.hasEditedMs() && upload.getEditedMs() == editedMs(saved.getVersion())
-        : !saved.hasRestoredAs() || upload.getNumber() <= saved.getRestoredAs();
+        ? isBroughtBack(saved.getVersion(), own)
+        : !saved.hasRestoredAs() || own.getBaseVersion().getNumber() <= saved.getRestoredAs();
+  }
+
+  private static boolean isBroughtBack(ListVersion saved, ListHead own) {
+    ListVersion upload = own.getBaseVersion();
+    return upload.hasEditedMs() && upload.getEditedMs() == editedMs(saved);
   }
 
   private boolean logChecksPlans() {
@@ -294,6 +327,10 @@ public final class RestorePlanner {
       if (ListDigest.hasEntries(rows, own, saved)) {
         if (ListDigest.hasNotes(rows, own, saved)) {
           return ListStanding.SAME;
+        }
+        if (isBroughtBack(saved.getVersion(), own)
+            && editedMs(own.getVersion()) == editedMs(saved.getVersion())) {
+          return ListStanding.ALIKE;
         }
         if (own.getVersion().getChangedMs() == saved.getVersion().getChangedMs() + 1) {
           // A restore has dated it so, and was interrupted before it had brought all notes back.

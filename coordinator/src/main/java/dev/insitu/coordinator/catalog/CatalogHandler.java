@@ -186,7 +186,12 @@ public final class CatalogHandler implements StateHandler {
 
   private void raiseLevel(Batch batch, CommandBody body) {
     FeatureLevel level = FeatureLevel.of(body.getRaiseLevel().getLevel());
-    change(batch, book -> book.raise(level));
+    change(
+        batch,
+        book -> {
+          book.raise(level);
+          book.noteRemovals(gaps.removals());
+        });
   }
 
   private void noteProgress(Batch batch, Command.RuleProgress progress) {

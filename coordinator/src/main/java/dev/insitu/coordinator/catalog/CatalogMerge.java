@@ -67,7 +67,7 @@ record CatalogMerge(
   }
 
   /** A name that a full list lacks may have been changed as late as the list's oldest. */
-  private RuleStamp lostStamp(String name) {
+  RuleStamp lostStamp(String name) {
     List<RuleStamp> stamps = lost.extras().getStampsList();
     return stamps.stream()
         .filter(stamp -> stamp.getName().equals(name))

@@ -84,7 +84,7 @@ record ChangeSet(Set<ChangeSetId> ids, List<Member> members) {
     return incomplete().isEmpty() && members.stream().allMatch(Member::isReady);
   }
 
-  private Optional<ChangeSetId> incomplete() {
+  Optional<ChangeSetId> incomplete() {
     return ids.stream().filter(id -> !isWhole(id, members)).findAny();
   }
 

@@ -46,15 +46,29 @@ public final class RestoredVersions {
     return row == null ? OptionalLong.empty() : OptionalLong.of(Rows.number(row, 1));
   }
 
+  void noteChange(String name, int version, String text, long changedMs) {
+    long knownMs = changedMs(name, version, text).orElse(0);
+    history.write(changedRow(name, version, text), Rows.of(Math.max(knownMs, changedMs)));
+  }
+
+  /**
+   * When a version counts as asked for. One that a restore has put keeps the date of its change, so
+   * it yields to a later one that only a site knows of, but to none that this log has had.
+   */
+  long requestedMs(RuleVersion version, FeatureLevel level) {
+    String name = version.rule().name();
+    OptionalLong changedMs = changedMs(name, version.version(), version.rule().text());
+    return changedMs.isPresent() && level.allows(FeatureLevel.V13)
+        ? Math.max(changedMs.getAsLong(), history.of(name).requestedMs() + 1)
+        : version.fromMs();
+  }
+
   void remember(SavedRule saved, boolean isRunning, FeatureLevel level) {
     String name = saved.getName();
     boolean dated = level.allows(FeatureLevel.V12);
     if (dated && saved.hasChangedMs()) {
       int version = saved.getRestoredAs() > 0 ? saved.getRestoredAs() : saved.getVersion();
-      long knownMs = changedMs(name, version, saved.getText()).orElse(0);
-      history.write(
-          changedRow(name, version, saved.getText()),
-          Rows.of(Math.max(knownMs, saved.getChangedMs())));
+      noteChange(name, version, saved.getText(), saved.getChangedMs());
     }
     Optional<Rule> own = history.rule(name, saved.getVersion());
     if (own.isEmpty()) {

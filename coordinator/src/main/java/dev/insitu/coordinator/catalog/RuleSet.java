@@ -112,4 +112,9 @@ public record RuleSet(
                     .isPresent())
         .max(Comparator.comparingLong(LaneSpec.Member::untilMs));
   }
+
+  /** Whether the rule was put in a set that lacks a member, and so may never become live. */
+  public boolean awaitsFurtherPuts(NamedRule rule) {
+    return ChangeSet.of(rule, named.values(), history).flatMap(ChangeSet::incomplete).isPresent();
+  }
 }

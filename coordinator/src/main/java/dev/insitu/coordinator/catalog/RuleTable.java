@@ -174,7 +174,11 @@ final class RuleTable {
     if (next == null || next.version() != version) {
       return OptionalLong.empty();
     }
-    long fromMs = history.changeInTurn(name, next.fromMs(), Math.max(next.fromMs(), wantedMs));
+    long fromMs =
+        history.changeInTurn(
+            name,
+            history.restored().requestedMs(next, level.get()),
+            Math.max(next.fromMs(), wantedMs));
     endCurrent(name, fromMs);
     lanes.change(isPreparing(next), member -> member.liveFrom(fromMs));
     keep(named(name).withCandidate(null).withCurrent(next.from(fromMs)));
@@ -239,6 +243,9 @@ final class RuleTable {
   /** Takes the lost catalog's rules, and then repeats the changes that it lacks. */
   void rebaseOnto(CatalogMerge merge, int leastVersion, boolean wasEmptied) {
     Map<String, NamedRule> own = new LinkedHashMap<>(rules);
+    if (level.get().allows(FeatureLevel.V13)) {
+      own.replaceAll((name, rule) -> isOutdone(rule, merge) ? rule.withCandidate(null) : rule);
+    }
     List<Tenure> tenures = tenures();
     List<LaneSpec> ownLanes = level.get().allows(FeatureLevel.V12) ? lanes.all() : List.of();
     rules.clear();
@@ -270,6 +277,13 @@ final class RuleTable {
         }
       }
     }
+  }
+
+  private boolean isOutdone(NamedRule rule, CatalogMerge merge) {
+    RuleVersion next = rule.preparing();
+    return next != null
+        && merge.lostStamp(rule.name()).getRequestedMs()
+            > history.restored().requestedMs(next, level.get());
   }
 
   private static boolean showsChangeSince(List<Tenure> tenures, String name, long timeMs) {

@@ -11,11 +11,13 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.protocol.proto.SiteRemoval;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +25,11 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 
 /**
@@ -274,6 +278,25 @@ public final class Rulebook {
     extras = extras.toBuilder().clearFilledLists().addAllFilledLists(filled).build();
   }
 
+  /** Has the catalog tell when sites were removed, unless it knows of earlier instants. */
+  public void noteRemovals(List<SiteRemoval> removals) {
+    CatalogExtras before = extras;
+    addRemovals(removals);
+    if (!extras.equals(before)) {
+      publish(catalog.changedMs());
+    }
+  }
+
+  private void addRemovals(List<SiteRemoval> removals) {
+    if (level().allows(FeatureLevel.V13)) {
+      Map<String, SiteRemoval> first = new TreeMap<>();
+      Stream.concat(extras.getRemovalsList().stream(), removals.stream())
+          .sorted(Comparator.comparingLong(SiteRemoval::getAtMs))
+          .forEach(removal -> first.putIfAbsent(removal.getSite(), removal));
+      extras = extras.toBuilder().clearRemovals().addAllRemovals(first.values()).build();
+    }
+  }
+
   /** Gives the catalog a new version with the same content. */
   public void publishAgain() {
     if (isFounded()) {
@@ -339,6 +362,7 @@ public final class Rulebook {
       lanes.reopen(lanes.all());
     }
     addFilled(lost.extras().getFilledListsList());
+    addRemovals(lost.extras().getRemovalsList());
     // The result is only just newer than its parts. Dated now, an old catalog that was taken back
     // would later overrule the changes that it never knew of.
     long changedMs = Math.max(lost.changedMs(), onlyFiles ? Time.MIN_TIME : catalog.changedMs());

@@ -53,6 +53,12 @@ public final class VersionChanges {
         new Command.PutRule(change.getText(), atMs, change.getAskedMs(), change.getSeenMs()),
         leastVersion);
     NamedRule after = rules.named(name);
+    RuleVersion prepared = after.preparing();
+    if (change.hasRestoresMs() && prepared != null && prepared.fromMs() == atMs) {
+      history
+          .restored()
+          .noteChange(name, prepared.version(), prepared.rule().text(), change.getRestoresMs());
+    }
     if (change.hasSet() && after.isAlready(change.getText())) {
       history.putSetMember(
           name,

@@ -11,6 +11,8 @@ import dev.insitu.coordinator.sites.SiteTable;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.SiteRemoval;
 import java.util.List;
 import java.util.OptionalLong;
 
@@ -60,7 +62,24 @@ public final class GapHandler implements StateHandler {
   /** When the site was removed, or {@link Time#MAX_TIME} if the log does not show that. */
   public long removedMs(String site) {
     // A site that had left before the log began has no gap, until the log finds a loss.
-    return sites.siteList().isRemoved(site) ? lostUntilMs(site) : Time.MAX_TIME;
+    return sites.siteList().isRemoved(site)
+        ? removalIn(catalog.ruleSet().catalog(), site).orElse(lostUntilMs(site))
+        : Time.MAX_TIME;
+  }
+
+  private static OptionalLong removalIn(Message.Catalog catalog, String site) {
+    return catalog.extras().getRemovalsList().stream()
+        .filter(removal -> removal.getSite().equals(site))
+        .mapToLong(SiteRemoval::getAtMs)
+        .findAny();
+  }
+
+  /** Those that this log has a gap for. */
+  public List<SiteRemoval> removals() {
+    return sites.siteList().removed().stream()
+        .filter(site -> lostEvents.get(site) != null)
+        .map(site -> SiteRemoval.newBuilder().setSite(site).setAtMs(lostUntilMs(site)).build())
+        .toList();
   }
 
   /**
@@ -156,9 +175,12 @@ public final class GapHandler implements StateHandler {
     lastGaps.put(batch, gap.site(), gap);
     losses.put(batch, Long.toString(atMs), gap);
     for (String site : sites.siteList().removed()) {
-      // The log has forgotten when it left.
+      // The log has forgotten when it left, unless a site's catalog has told it.
       if (lostEvents.get(site) == null) {
-        publishLostEvents(batch, site, fromMs + Time.EVALUATED_MS, atMs, atMs);
+        long leftMs = removalIn(catalog.rulebook().catalog(), site).orElse(atMs);
+        long savedFromMs = fromMs + Time.EVALUATED_MS;
+        publishLostEvents(
+            batch, site, leftMs < atMs ? Math.min(savedFromMs, leftMs) : savedFromMs, leftMs, atMs);
       }
     }
   }

@@ -97,5 +97,8 @@ public final class SiteHandler implements StateHandler {
       gaps.publishLostEvents(batch, site, savedFromMs, file.atMs(), file.atMs());
     }
     sites.put(batch, new Command.ListSites(later, file.atMs()));
+    if (!leaving.isEmpty()) {
+      rules.change(batch, book -> book.noteRemovals(gaps.removals()));
+    }
   }
 }

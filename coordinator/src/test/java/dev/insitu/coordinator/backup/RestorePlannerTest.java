@@ -20,11 +20,14 @@ import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditCase;
+import dev.insitu.protocol.proto.SavedCase;
+import dev.insitu.protocol.proto.SavedCases;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Value;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -65,6 +68,26 @@ class RestorePlannerTest {
     assertThat(restore(original, backup))
         .containsOnlyKeys(RestorePlanner.Outcome.PRESENT, RestorePlanner.Outcome.EXPIRED);
     assertThat(backUp(store)).isEqualTo(before);
+  }
+
+  @Test
+  void aClosedCaseKeepsItsAlertsWhereverThePiecesEnd() {
+    IntStream.range(0, ALERTS).forEach(i -> other.apply(numbered(i)));
+    edit(original, 1, CaseEdit.newBuilder().setStatus(CaseStatus.CASE_FRAUD));
+    List<BackupPiece> split = new ArrayList<>();
+    for (BackupPiece piece : backUp(store)) {
+      if (!piece.hasCases()) {
+        split.add(piece);
+      }
+      for (SavedCase part : piece.getCases().getCasesList()) {
+        split.add(
+            BackupPiece.newBuilder().setCases(SavedCases.newBuilder().addCases(part)).build());
+      }
+    }
+
+    restore(other, split);
+
+    assertThat(other.state.cases().tallies()).isEqualTo(original.state.cases().tallies());
   }
 
   @Test

@@ -14,6 +14,7 @@ import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ListComparison;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.SavedList;
 import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
@@ -60,10 +61,11 @@ class RestoredListsTest {
       edit();
       backUp();
       for (int step = 0; step < 30; step++) {
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
           case 0, 1 -> edit();
           case 2 -> backUp();
           case 3 -> lose();
+          case 4 -> backUpWithoutNotes();
           default -> restore(backups.get(random.nextInt(backups.size())));
         }
         assertThat(rows().page(rows().head(), "", 99))
@@ -106,6 +108,18 @@ class RestoredListsTest {
               it -> backups.add(new Backup(pieces, it.getList(), Map.copyOf(model), editedMs)));
     }
 
+    /** Such a backup is taken of a list that has come back from the sites. It must add nothing. */
+    private void backUpWithoutNotes() {
+      if (rows().head().getBaseVersion().getEditedMs() == editedMs && editedMs > 0) {
+        backUp();
+        Backup whole = backups.get(backups.size() - 1);
+        ListVersion other = whole.list().getVersion().toBuilder().setNumber(9_999).build();
+        SavedList bare = whole.list().toBuilder().setVersion(other).clearAnnotated().build();
+        assertThat(standingOf(new Backup(whole.pieces(), bare, whole.entries(), editedMs)))
+            .isIn(ListStanding.SAME, ListStanding.ALIKE);
+      }
+    }
+
     private void lose() {
       store = new InMemoryStore();
       log = new TestLog(store);
@@ -123,6 +137,9 @@ class RestoredListsTest {
       SavedList.Builder notes = backup.list().toBuilder();
       if (standing == ListStanding.CHANGED) {
         assertThat(editedMs).isGreaterThan(backup.editedMs());
+        notes.setOnlyLostReasons(true);
+      } else if (standing == ListStanding.ALIKE) {
+        assertThat(model).isEqualTo(backup.entries());
         notes.setOnlyLostReasons(true);
       } else {
         assertThat(editedMs).isLessThanOrEqualTo(backup.editedMs());

@@ -38,8 +38,10 @@ final class TestBackups {
   }
 
   private static List<BackupPiece> inPasses(List<BackupPiece> backup) {
+    SplitCases split = new SplitCases();
+    backup.forEach(split::note);
     return Stream.of(RestorePass.values())
-        .flatMap(pass -> backup.stream().flatMap(piece -> pass.partOf(piece).stream()))
+        .flatMap(pass -> backup.stream().flatMap(piece -> pass.partOf(piece, split).stream()))
         .toList();
   }
 

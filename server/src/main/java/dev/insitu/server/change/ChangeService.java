@@ -64,6 +64,15 @@ public final class ChangeService {
    * this process is known only to lie in that pause.
    */
   public RequestStamp stamp(ChangeRequest request, String scope, List<Command> commands) {
+    requireRecovered();
+    ByteString id = idOf(request, scope);
+    long lastMs = state.changes().lastAskedMs(commands, id);
+    long monotonicMs = runtime.monotonicMs();
+    return dated(request, runtime.clock().now(monotonicMs), monotonicMs, lastMs).setId(id).build();
+  }
+
+  /** Call it before a change is refused for what the log has or lacks. */
+  public void requireRecovered() {
     if (!runtime.clock().isSet()) {
       throw Problem.unavailable("this node does not know the time yet");
     }
@@ -71,10 +80,6 @@ public final class ChangeService {
       throw Problem.unavailable(
           "the coordinators' log is new or restored, and they are asking the sites what it lacks");
     }
-    ByteString id = idOf(request, scope);
-    long lastMs = state.changes().lastAskedMs(commands, id);
-    long monotonicMs = runtime.monotonicMs();
-    return dated(request, runtime.clock().now(monotonicMs), monotonicMs, lastMs).setId(id).build();
   }
 
   /** The receipt, if an earlier try has made this very change. */

@@ -128,7 +128,7 @@ final class RuleChanges {
   }
 
   private CompletableFuture<Integer> putNow(Rule rule, Asked asked) {
-    return readLatest(
+    return readBefore(
             before -> {
               Optional<ChangeReceipt> made =
                   changes.madeBefore(asked.request(), scopeOf(rule.name()), rule.text());
@@ -195,6 +195,9 @@ final class RuleChanges {
         .ifPresent(
             set ->
                 change.setSet(set).setKeepsSets(before.catalog().level().allows(FeatureLevel.V12)));
+    if (before.catalog().level().allows(FeatureLevel.V13)) {
+      asked.restoresMs().ifPresent(ms -> change.setRestoresMs(Math.min(ms, change.getAtMs())));
+    }
     return new Command.Envelope(CommandBody.newBuilder().setChangeRule(change).build());
   }
 
@@ -258,7 +261,7 @@ final class RuleChanges {
    */
   CompletableFuture<Schema> put(Schema wanted, ChangeRequest request) {
     String scope = "stream " + wanted.name();
-    return readLatest(
+    return readBefore(
             before -> {
               if (changes.madeBefore(request, scope, wanted.text()).isEmpty()) {
                 Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
@@ -337,7 +340,7 @@ final class RuleChanges {
   }
 
   CompletableFuture<Deletion> delete(String name, Asked asked) {
-    return readLatest(
+    return readBefore(
             before ->
                 changes
                     .madeBefore(asked.request(), scopeOf(name), "")
@@ -481,6 +484,14 @@ final class RuleChanges {
             logged.throwIfRefused();
           }
           return answer.apply(after);
+        });
+  }
+
+  private <T> CompletableFuture<T> readBefore(Function<AlertLogStateMachine, T> question) {
+    return readLatest(
+        before -> {
+          changes.requireRecovered();
+          return question.apply(before);
         });
   }
 

@@ -1,0 +1,9 @@
+# A restore put a refused version in force
+
+**Found by** a tester (a model). A backup was taken while a version prepared, in a set that was then refused. A restore for another reason made that version live, alone.
+
+**Cause.** A backup wanted the newest version of each rule, although a version that is preparing may never become live.
+
+**Fix.** A cluster that has heard of the put, and has not made it live, answers `abandoned`, and the version that was in force stands for the rule. It does too if the restored put is refused. A backup wants no member of a set that lacks another.
+
+**Test.** `RestoredRulesTest`.
