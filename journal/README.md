@@ -258,6 +258,12 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A key whose calls filled its site's line had no status](status-behind-a-full-line.md)
 - [After a change of the authority, lost rules could not be taken back](new-authority.md)
 - [Nor could tokens and their revocations](tokens-under-a-new-authority.md)
+- [A restore took a closed case's alerts out of it](case-across-two-pieces.md)
+- [A restore put a refused version in force](restore-of-a-preparing-version.md)
+- [A restore undid a later change that only a site knew of](restore-undoes-a-change-at-a-site.md)
+- [Restoring a newer backup removed a list's reasons](restore-strips-reasons.md)
+- [A site that was removed long ago silenced rules with `SETTLE`](forgotten-removal.md)
+- [Deleting a rule just after a restore got 404, and the rule came back](deletion-of-a-lost-rule.md)
 - [A search of a wide stream's alerts was never answered](page-of-a-wide-stream.md)
 - [An investigation gave an alerted absence another probability](probability-of-an-investigated-absence.md)
 - [One large alert stopped the copy to Kafka](alert-too-large-for-kafka.md)

@@ -4,6 +4,6 @@
 
 **Cause.** Changes of rules and streams were held against the log before they asked whether it was still recovering.
 
-**Fix.** They ask first, and so get 503 until a site has reported.
+**Fix.** They ask first, and so get 503 while the log waits for a site's word. The deletion of a rule that a restored log lacks gets 503 for as long as no site has reported.
 
-**Test.** `RestoreAfterASlipTest` has no such case; the tester's script showed the fix on real processes.
+**Test.** `EarlyDeletionTest`.

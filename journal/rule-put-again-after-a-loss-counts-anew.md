@@ -10,9 +10,10 @@ The later put wins in a recovery, and it had found no predecessor whose instant 
 
 ## Fix
 At level 12, the first recovery of an emptied log gives such a version the instant that it would have kept beside the site's rules (`RuleTable`).
+Another tester (a model) found the same on an older copy of the log. From level 13 every recovery does so, unless this log has deleted the rule since that instant.
 
 ## Cost
 None.
 
 ## Test
-`RulebookTest.aRuleThatIsPutAgainOnAnEmptiedLogGetsItsInstantBack`.
+`RulebookTest.aRuleThatIsPutAgainOnAnEmptiedLogGetsItsInstantBack`, and `RestoredRulesTest`.

@@ -23,6 +23,7 @@ import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -43,9 +44,12 @@ final class RuleTable {
   /**
    * What the long lanes archive for each of their versions.
    *
-   * @param forgotten the rules that were in force all along, if an emptied log knew nothing of them
+   * @param forgotten the rules that were in force all along, of which this log may have known
+   *     nothing
+   * @param deletedMs when this log has last deleted a rule of that name
    */
-  private record Archived(List<LaneSpec> lanes, Optional<HeldRules> forgotten) {
+  private record Archived(
+      List<LaneSpec> lanes, Optional<HeldRules> forgotten, ToLongFunction<String> deletedMs) {
     Optional<LaneSpec.Keep> of(Rule rule, int version) {
       return lanes.stream()
           .filter(
@@ -64,7 +68,8 @@ final class RuleTable {
       return forgotten
           .filter(held -> rule.fromNow())
           .map(held -> LaneChoice.of(held, rule, own.countsFromMs()).keep())
-          .filter(earlier -> earlier.countsFromMs() < own.countsFromMs());
+          .filter(earlier -> earlier.countsFromMs() < own.countsFromMs())
+          .filter(earlier -> deletedMs.applyAsLong(rule.name()) <= earlier.countsFromMs());
     }
   }
 
@@ -251,9 +256,17 @@ final class RuleTable {
     rules.clear();
     lanes.reopen(readopt(merge.lost().lanes()));
     keepLiveFrom(own);
+    boolean anyLog = level.get().allows(FeatureLevel.V13);
     Archived archived =
         new Archived(
-            ownLanes, wasEmptied && !ownLanes.isEmpty() ? Optional.of(held()) : Optional.empty());
+            ownLanes,
+            (wasEmptied || anyLog) && !ownLanes.isEmpty() ? Optional.of(held()) : Optional.empty(),
+            name ->
+                history
+                    .lastDeleted(name)
+                    .filter(it -> anyLog)
+                    .map(RuleSet.Deleted::fromMs)
+                    .orElse(Time.MIN_TIME));
     List<Tenure> adopted = tenures();
     Set<String> names = new TreeSet<>(merge.ownStamps().keySet());
     names.addAll(own.keySet());

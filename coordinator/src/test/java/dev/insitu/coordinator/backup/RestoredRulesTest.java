@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.TestLog;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.BackupPiece;
@@ -15,6 +17,7 @@ import dev.insitu.protocol.proto.SavedRule;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A restore puts no version in force that a user's later change, or a refusal, has ruled out. */
@@ -80,6 +83,28 @@ class RestoredRulesTest {
     copy.apply(new Command.Recover(log.state.catalog(), 0, NOW_MS + 1_000));
 
     assertThat(runningIn(copy)).containsExactly(text(5));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 1000000", "true, 1601000"})
+  void aRuleThatIsPutAgainOnACopyGetsItsInstantBackUnlessItWasDeletedThere(
+      boolean deleted, long countsFromMs) {
+    String text = text(5).replace("1 MINUTE", "7 DAYS FROM NOW");
+    putInForce(log, put(5, PUT_MS).setText(text));
+    if (deleted) {
+      copy.apply(new Command.DeleteRule("each", NOW_MS - 9_000, NOW_MS - 9_000));
+    }
+    putInForce(copy, put(5, NOW_MS).setText(text));
+
+    copy.apply(new Command.Recover(log.state.catalog(), 0, NOW_MS + 1_000));
+
+    assertThat(copy.state.catalog().lanes())
+        .filteredOn(
+            lane ->
+                lane.members().stream()
+                    .anyMatch(it -> it.text().equals(text) && it.untilMs() == Time.MAX_TIME))
+        .extracting(LaneSpec::countsFromMs)
+        .containsExactly(countsFromMs);
   }
 
   private static List<String> runningIn(TestLog log) {

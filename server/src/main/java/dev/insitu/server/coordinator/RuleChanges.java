@@ -353,6 +353,14 @@ final class RuleChanges {
 
   private CompletableFuture<Deletion> delete(
       AlertLogStateMachine before, String name, Asked asked) {
+    if (!before.ruleSet().named().containsKey(name)
+        && before.awaitsSiteSinceMs().isPresent()
+        && before.lossFoundMs().isPresent()) {
+      throw Problem.unavailable(
+          "the coordinators' log was restored, and no site has told it yet whether "
+              + name
+              + " exists");
+    }
     int version = deletedVersion(find(before, name));
     requirePrecondition(before.ruleSet(), name, "", asked);
     long askedMs = askedMs(before, name, asked);
