@@ -374,6 +374,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An export to a full disk exited with 0](export-to-a-full-disk.md)
 - [A list's first entry discarded a month of events](first-filling-discards-an-archive.md)
 - [An edit that dropped a list, or added `FROM NOW`, forgot a rule's history](edit-that-drops-a-list.md)
+- [A cut-off site used a list's entry after it had expired](expired-entry-at-a-cut-off-site.md)
+- [Two cuts with a short return between them gave a needless gap](short-returns-added-up.md)
 - [A cut-off site skipped a list's first version](site-skipped-a-first-version.md)
 - [Edits of long rules that were refused, or counted anew](edits-of-long-rules.md)
 - [Events from before `FROM NOW` held that rule's matches](held-by-uncounted-events.md)

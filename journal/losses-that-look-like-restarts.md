@@ -12,10 +12,7 @@ In each of these, the nodes see just the same in a harmless history and in a har
 | A held-up change without headers undoes a later one. | [A new change with the same bytes.](abandoned-rule-change.md#why-no-server-can-do-without-the-header) | Answer 428. That breaks every client which sends the documented plain `PUT` or `DELETE`. | `RuleChangesTest` |
 | A removed site that is cut off goes on acknowledging events. | A site that is only cut off. | Let `site remove` refuse an unheard site. The command only edits a file, which takes effect at a later restart, and the cut can begin in between. A dead site is unheard too, and must stay removable. | `SiteListTest` |
 
-## Two that could be fixed, but only by a new design
-
-**A cut-off site uses an entry after it has expired.** Each change of a list makes a version, and an event is tested against the version that its site held. A site that dropped entries itself would hold a version that no coordinator knows,
-and would miss the matches of an entry that has been renewed meanwhile. Expiries would have to become part of a version, for every rule and for `reference`. (`SiteListsTest`)
+## One that could be fixed, but only by a new design
 
 **A lost change that only one of several sites holds must be put again.** To the coordinators it looks like a list that a stolen member has made up, and taking it would let that member blind all other sites.
 They would have to sign a digest of each version, as they sign the catalog. Sites would have to keep reasons too, which are an analyst's notes. (`LostListTest`)

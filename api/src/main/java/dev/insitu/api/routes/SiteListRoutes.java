@@ -5,6 +5,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.site.list.SiteLists;
 import java.io.IOException;
@@ -85,6 +86,9 @@ final class SiteListRoutes {
   private static void write(JsonGenerator json, SiteLists.Version version) throws IOException {
     ListRoutes.write(json, version.version());
     json.writeNumberField("seq", version.seq());
+    if (version.expiredByMs() > Time.MIN_TIME) {
+      json.writeNumberField("expired_by", version.expiredByMs());
+    }
   }
 
   private static void writeEntries(JsonGenerator json, List<String> entries, int limit)

@@ -56,10 +56,15 @@ public final class GapTracker {
   /** For each site, the oldest window that may be undecided, until the site has caught up. */
   private final Map<SiteStream, Debt> debts = new LinkedHashMap<>();
 
-  /** The oldest event in any site's recent reports, for this minute and for the one before. */
-  private long oldestMs = Time.MAX_TIME;
+  /**
+   * By the beat in which reports came, the oldest event that they accounted for. It has those of
+   * this minute and the one before, unless the checkpoints show them to be decided.
+   */
+  private final NavigableMap<Long, Long> oldestUndecided = new TreeMap<>();
 
-  private long oldestBeforeMs = Time.MAX_TIME;
+  /** The {@link #decidedBeat} when the sites were last settled. */
+  private long settledAfterBeat = Long.MIN_VALUE;
+
   private long minute;
   private long settledMs = Time.MIN_TIME;
 
@@ -160,8 +165,7 @@ public final class GapTracker {
   public void clear() {
     debts.clear();
     oldestByMinute.clear();
-    oldestMs = Time.MAX_TIME;
-    oldestBeforeMs = Time.MAX_TIME;
+    oldestUndecided.clear();
   }
 
   /**
@@ -171,26 +175,54 @@ public final class GapTracker {
     if (Math.floorDiv(nowMs, MINUTE_MS) != minute) {
       minute = Math.floorDiv(nowMs, MINUTE_MS);
       oldestByMinute.headMap(minute - Time.KEPT_MS / MINUTE_MS).clear();
-      oldestBeforeMs = oldestMs;
-      oldestMs = Time.MAX_TIME;
     }
+    long decidedBeat = decidedBeat();
+    oldestUndecided
+        .headMap(Math.max(decidedBeat, topology.beatOf((minute - 1) * MINUTE_MS)))
+        .clear();
+    long oldestMs = oldestUndecided.values().stream().reduce(Time.MAX_TIME, Math::min);
     // What waits for a shard's turn grows old just as what waits for a site does.
     boolean stuck = shards.delayMs(nowMs) > MINUTE_MS / 2;
     for (SiteStream stream : streams.all()) {
       // A site may also have come back while this coordinator only stood by.
       long owedMs = alertLog.owedFromMs(stream.site.name());
       if (stuck || isAway(stream)) {
-        note(stream.site, Math.min(owedMs, Math.min(oldestMs, oldestBeforeMs)));
+        note(stream.site, Math.min(owedMs, oldestMs));
       } else if (owedMs < Time.MAX_TIME) {
         note(stream.site, owedMs);
       }
     }
     passOnDebts(nowMs);
     debts.entrySet().removeIf(entry -> pay(entry.getKey(), entry.getValue(), nowMs) && !stuck);
-    if (lead && Math.abs(nowMs - settledMs) >= MINUTE_MS) {
+    if (lead && (Math.abs(nowMs - settledMs) >= MINUTE_MS || endsADebt(decidedBeat))) {
       settledMs = nowMs;
+      settledAfterBeat = decidedBeat;
       settle(shards, nowMs);
     }
+  }
+
+  /** The checkpoints show that nothing waits of all that was reported before this beat. */
+  private long decidedBeat() {
+    long beat = Long.MAX_VALUE;
+    for (Command.Checkpoint checkpoint : checkpointsOf(Shards.ALL)) {
+      beat = checkpoint.laggards().values().stream().reduce(beat, Math::min);
+      beat = Math.min(beat, checkpoint.beat());
+      for (Command.Checkpoint.OpenKey key : checkpoint.openKeys()) {
+        beat = Math.min(beat, key.sinceBeat());
+      }
+    }
+    return beat;
+  }
+
+  /**
+   * A site that has just been worked off is settled at once, lest a further cut add to its last.
+   */
+  private boolean endsADebt(long decidedBeat) {
+    return streams.all().stream()
+        .filter(stream -> alertLog.owedFromMs(stream.site.name()) < Time.MAX_TIME)
+        .filter(stream -> !debts.containsKey(stream))
+        .map(stream -> topology.beatOf(stream.changedMs))
+        .anyMatch(returnBeat -> settledAfterBeat <= returnBeat && returnBeat < decidedBeat);
   }
 
   /**
@@ -228,9 +260,11 @@ public final class GapTracker {
     long eventMs =
         Math.max(topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS, firstMs);
     oldestByMinute.merge(Math.floorDiv(nowMs, MINUTE_MS), eventMs, Math::min);
-    boolean matters = eventMs < oldestMs || !stream.heard || isTooOld(eventMs, nowMs);
-    if (matters && stream.closedBeat > alertLog.settledBeat(stream.site.name())) {
-      oldestMs = Math.min(oldestMs, Math.max(eventMs, nowMs - Time.EVALUATED_MS));
+    if (stream.closedBeat > alertLog.settledBeat(site)) {
+      oldestUndecided.merge(
+          Math.max(stream.closedBeat, topology.beatOf(nowMs)),
+          Math.max(eventMs, nowMs - Time.EVALUATED_MS),
+          Math::min);
       if (!stream.heard || isTooOld(eventMs, nowMs)) {
         note(stream.site, eventMs);
       }
@@ -263,7 +297,9 @@ public final class GapTracker {
           || awaited.contains(stream.site.name())
           || stream.closedBeat < beat
           || debts.containsKey(stream)
-          || settledBeat < beat && nowMs - stream.changedMs < MINUTE_MS / 2) {
+          || (settledBeat < beat
+              && nowMs - stream.changedMs < MINUTE_MS / 2
+              && settledAfterBeat <= topology.beatOf(stream.changedMs))) {
         // The record replaces the last one, so it repeats all that was known of the site.
         laggards.put(stream.site.name(), settledBeat);
         long firstOpenMs = alertLog.firstOpenMs(stream.site.name());

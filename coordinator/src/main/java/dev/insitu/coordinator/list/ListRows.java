@@ -151,7 +151,7 @@ public final class ListRows {
     return row == null ? null : Protos.parse(ListEntry.parser(), row);
   }
 
-  static boolean counts(ListHead head, ListEntry edit) {
+  public static boolean counts(ListHead head, ListEntry edit) {
     return edit.getVersion().getNumber() > head.getBase().getFloor().getNumber();
   }
 
@@ -259,7 +259,7 @@ public final class ListRows {
   }
 
   /** The first edits that expire at all, by their expiry. */
-  List<ListEntry> expiring(int limit) {
+  public List<ListEntry> expiring(int limit) {
     return edits(expiryKey(Long.MIN_VALUE, NOTHING), expiryKey(Long.MAX_VALUE, NOTHING), limit);
   }
 

@@ -4,6 +4,7 @@ import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.RandomListRules;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
@@ -52,6 +53,7 @@ final class ListChanges {
   private final Consumer<String> diary;
   private final List<String> names;
   private final Map<Version, Set<String>> contents = new HashMap<>();
+  private final Map<Version, List<ListEntry>> expiring = new HashMap<>();
   private final Map<Place, Lists> listsOfEvents = new HashMap<>();
   private final List<Runnable> untold = new ArrayList<>();
 
@@ -135,9 +137,14 @@ final class ListChanges {
 
   private void noteVersions(CoordinatorMachine machine) {
     for (ListHead head : machine.coordinator().alertLog().lists().heads()) {
-      contents.computeIfAbsent(
-          new Version(head.getName(), head.getVersion()),
-          unseen -> entriesOf(machine, head.getName()));
+      Version version = new Version(head.getName(), head.getVersion());
+      contents.computeIfAbsent(version, unseen -> entriesOf(machine, head.getName()));
+      expiring.computeIfAbsent(
+          version,
+          unseen ->
+              machine.coordinator().alertLog().lists().rows(head.getName()).expiring(1_000).stream()
+                  .filter(entry -> ListRows.counts(head, entry))
+                  .toList());
     }
   }
 
@@ -154,17 +161,21 @@ final class ListChanges {
     Site member = mostAdvanced(site);
     Map<String, Set<String>> used = new HashMap<>();
     for (String list : names) {
-      ListVersion version =
+      SiteLists.Version named =
           member.lists().versions(list).stream()
               .filter(it -> it.seq() <= receipt.firstSeq())
-              .reduce((older, newer) -> newer)
-              .map(SiteLists.Version::version)
-              .orElse(null);
-      used.put(
-          list,
-          contents.get(
-              new Version(
-                  list, Objects.requireNonNullElse(version, ListVersion.getDefaultInstance()))));
+              .reduce(new SiteLists.Version(ListVersion.getDefaultInstance(), 0), (a, b) -> b);
+      Version version = new Version(list, named.version());
+      Set<String> entries = contents.get(version);
+      if (named.expiredByMs() > Time.MIN_TIME) {
+        entries = new HashSet<>(entries);
+        for (ListEntry entry : Objects.requireNonNull(expiring.get(version))) {
+          if (entry.getExpiresMs() <= Math.min(named.expiredByMs(), receipt.savedAtMs())) {
+            entries.remove(entry.getText());
+          }
+        }
+      }
+      used.put(list, entries);
     }
     for (int i = 0; !names.isEmpty() && i < receipt.count(); i++) {
       listsOfEvents.putIfAbsent(new Place(site, receipt.firstSeq() + i), new Lists(used));

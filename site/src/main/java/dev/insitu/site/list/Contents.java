@@ -44,6 +44,11 @@ final class Contents {
         : new Contents(new Edits().with(changes), this == EMPTY ? null : this, false);
   }
 
+  /** It shares no table with later versions. */
+  Contents under(Edits edits) {
+    return edits.size() == 0 ? this : new Contents(edits, this, false);
+  }
+
   Contents withCopy(SortedRun copy) {
     return new Contents(copy, this, true);
   }

@@ -1,6 +1,7 @@
 package dev.insitu.site.list;
 
 import com.google.protobuf.ByteString;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import java.util.HashMap;
@@ -12,8 +13,8 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When the entries of one list expire. A site removes no entry by itself. It keeps these only to
- * give them back to coordinators that have lost their log.
+ * When the entries of one list expire. The coordinators remove them, so a site needs these only
+ * while it hears nothing of that, and to give them back to coordinators that have lost their log.
  */
 final class Expiries {
   /** They lie in the heap. Any further ones come back only from a backup. */
@@ -28,6 +29,31 @@ final class Expiries {
   private boolean wasSentAll;
 
   private boolean overflowed;
+
+  /** The last answer of {@link #expiredBy}, and the instant before which it holds. */
+  private Map<String, Long> expired = Map.of();
+
+  private long sameUntilMs = Time.MIN_TIME;
+
+  /**
+   * Those that are due by an instant, which must not go back. The answer is the same object while
+   * nothing changes. It is empty unless all are known, since members may then know different ones.
+   */
+  Map<String, Long> expiredBy(long timeMs) {
+    if (timeMs >= sameUntilMs) {
+      expired = new HashMap<>();
+      sameUntilMs = Time.MAX_TIME;
+      expiresMs.forEach(
+          (entry, atMs) -> {
+            if (atMs <= timeMs) {
+              expired.put(entry, atMs);
+            } else {
+              sameUntilMs = Math.min(sameUntilMs, atMs);
+            }
+          });
+    }
+    return areAll() ? expired : Map.of();
+  }
 
   /** Whether every other entry is known to be lasting. */
   boolean areAll() {
@@ -55,6 +81,7 @@ final class Expiries {
 
   void clear() {
     expiresMs.clear();
+    sameUntilMs = Time.MIN_TIME;
     overflowed = false;
     editedDuringCopy = null;
   }
@@ -62,6 +89,7 @@ final class Expiries {
   void edit(List<Change> edits, Map<String, Long> expiries) {
     for (Change edit : edits) {
       expiresMs.remove(edit.text());
+      sameUntilMs = expired.containsKey(edit.text()) ? Time.MIN_TIME : sameUntilMs;
       if (editedDuringCopy != null) {
         editedDuringCopy.add(edit.text());
       }
@@ -87,6 +115,7 @@ final class Expiries {
   private void put(String entry, long atMs) {
     if (expiresMs.size() < MOST_ENTRIES) {
       expiresMs.put(entry, atMs);
+      sameUntilMs = expired.containsKey(entry) ? Time.MIN_TIME : Math.min(sameUntilMs, atMs);
     } else {
       overflowed = true;
     }

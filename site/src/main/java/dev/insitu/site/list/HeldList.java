@@ -15,6 +15,7 @@ import dev.insitu.site.store.PagedLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,26 @@ final class HeldList {
    *
    * @param fromSeq that event's number inside the site
    */
-  record Use(ListVersion version, Contents contents, long fromSeq, long fromPublicSeq) {}
+  record Use(
+      ListVersion version, Contents contents, long fromSeq, long fromPublicSeq, Lapse lapse) {
+    Use(ListVersion version, Contents contents, long fromSeq, long fromPublicSeq) {
+      this(version, contents, fromSeq, fromPublicSeq, Lapse.NONE);
+    }
+
+    Contents tested() {
+      return contents.under(lapse.removals());
+    }
+  }
+
+  /**
+   * The entries of a version that have expired without word from the coordinators. The next version
+   * is still made from the whole one, as it may renew them.
+   *
+   * @param byMs the last of their expiries
+   */
+  record Lapse(Edits removals, long byMs) {
+    static final Lapse NONE = new Lapse(new Edits(), Time.MIN_TIME);
+  }
 
   /** An update's place in the log, and when it was proposed. */
   record Anchor(long index, long atMs) {}
@@ -56,6 +76,9 @@ final class HeldList {
 
   /** The oldest first. */
   private final List<Use> uses = new ArrayList<>();
+
+  /** What the latest use leaves out, and when each entry has expired. */
+  private Map<String, Long> lapsed = Map.of();
 
   private @Nullable Anchor anchor;
   private @Nullable Transfer transfer;
@@ -120,7 +143,7 @@ final class HeldList {
         high = middle - 1;
       }
     }
-    return uses.isEmpty() ? Contents.EMPTY : uses.get(low).contents();
+    return uses.isEmpty() ? Contents.EMPTY : uses.get(low).tested();
   }
 
   /** A version that this completes holds from the event with these numbers on. */
@@ -132,6 +155,28 @@ final class HeldList {
       case COPY -> copy(update.getCopy(), place);
       case KIND_NOT_SET -> throw new UnknownFormatException("an update of the list " + name);
     }
+  }
+
+  /** The events from these numbers on are tested without the entries that were due by then. */
+  @SuppressWarnings("ReferenceEquality") // It spares comparing them at each move.
+  void lapse(long timeMs, long nextSeq, long nextPublicSeq) {
+    Map<String, Long> before = lapsed;
+    lapsed = isFilled() ? expiries.expiredBy(timeMs) : before;
+    if (lapsed == before || lapsed.equals(before)) {
+      return;
+    }
+    Use latest = latest();
+    boolean grows = !before.isEmpty() && lapsed.keySet().containsAll(before.keySet());
+    List<Change> removals =
+        lapsed.keySet().stream()
+            .filter(entry -> !(grows && before.containsKey(entry)))
+            .map(entry -> Change.of(entry, false))
+            .toList();
+    Lapse lapse =
+        new Lapse(
+            (grows ? latest.lapse().removals() : new Edits()).with(removals),
+            lapsed.values().stream().reduce(Time.MIN_TIME, Math::max));
+    uses.add(new Use(latest.version(), latest.contents(), nextSeq, nextPublicSeq, lapse));
   }
 
   /**
@@ -191,6 +236,7 @@ final class HeldList {
             : new Transfer(before.run(), contents, edits.getTo(), before.anchor());
     if (edits.getComplete()) {
       anchor = before.anchor() == null ? anchor : before.anchor();
+      lapsed = Map.of();
       uses.add(
           isFilled()
               ? new Use(edits.getTo(), contents, nextSeq, nextPublicSeq)
@@ -209,7 +255,12 @@ final class HeldList {
       copy = new Copy(run, latest.contents().withCopy(run), place);
       uses.set(
           uses.size() - 1,
-          new Use(latest.version(), copy.contents(), latest.fromSeq(), latest.fromPublicSeq()));
+          new Use(
+              latest.version(),
+              copy.contents(),
+              latest.fromSeq(),
+              latest.fromPublicSeq(),
+              latest.lapse()));
     }
     if (copy == null || !copy.run().add(piece)) {
       return;
@@ -230,6 +281,7 @@ final class HeldList {
     Use latest = latest();
     if (isFilled()) {
       uses.clear();
+      lapsed = Map.of();
       long seq =
           latest.version().equals(logged.getVersion())
               ? logged.getSeq()

@@ -3,6 +3,7 @@ package dev.insitu.site.list;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
@@ -34,8 +35,20 @@ import java.util.stream.Stream;
 public final class SiteLists {
   private static final int PAGE_BYTES = 2 * ChangeWriter.PIECE_BYTES;
 
-  /** A version, and the public number of the first event that is tested against it. */
-  public record Version(ListVersion version, long seq) {}
+  /** The coordinators have so long to remove an entry that has expired. */
+  private static final long EXPIRY_GRACE_MS = 5_000;
+
+  /**
+   * A version, and the public number of the first event that is tested against it.
+   *
+   * @param expiredByMs its entries that expire by then are left out, unless it is {@link
+   *     Time#MIN_TIME}
+   */
+  public record Version(ListVersion version, long seq, long expiredByMs) {
+    public Version(ListVersion version, long seq) {
+      this(version, seq, Time.MIN_TIME);
+    }
+  }
 
   /** An update that was replayed before the first checkpoint, and lies on the pages meanwhile. */
   private record Early(long index, long position, int bytes) {}
@@ -108,14 +121,16 @@ public final class SiteLists {
     HeldList list = lists.get(name);
     return list == null
         ? List.of()
-        : list.uses().stream().map(use -> new Version(use.version(), use.fromPublicSeq())).toList();
+        : list.uses().stream()
+            .map(use -> new Version(use.version(), use.fromPublicSeq(), use.lapse().byMs()))
+            .toList();
   }
 
   /** The first entries after this one, in the latest version. */
   public List<String> entries(String name, String after, int limit) {
     HeldList list = lists.get(name);
     Iterator<Change> all =
-        (list == null ? Contents.EMPTY : list.latest().contents())
+        (list == null ? Contents.EMPTY : list.latest().tested())
             .entriesAfter(after.getBytes(UTF_8));
     List<String> page = new ArrayList<>();
     while (page.size() < limit && all.hasNext()) {
@@ -186,6 +201,16 @@ public final class SiteLists {
     ListPiece piece = update.hasCopy() ? update.getCopy() : update.getPiece();
     if (!update.hasEdits() && (piece.getNumber() == 0 || piece.getLast())) {
       recount();
+    }
+  }
+
+  /**
+   * Stops using the entries whose removal is overdue, from the event with these numbers on. Call it
+   * after each entry of the log but a batch, so that it does not matter where a replay has begun.
+   */
+  public void lapse(long nowMs, long nextSeq, long nextPublicSeq) {
+    for (HeldList list : lists.values()) {
+      list.lapse(nowMs - EXPIRY_GRACE_MS, nextSeq, nextPublicSeq);
     }
   }
 

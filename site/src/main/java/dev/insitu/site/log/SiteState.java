@@ -372,6 +372,7 @@ public final class SiteState {
     } else if (move instanceof Entry.Checkpoint checkpoint) {
       pass(checkpoint);
     }
+    lapseEntries();
     indexer.shelveHistories();
     archives.endMove(step);
     return true;
@@ -596,7 +597,14 @@ public final class SiteState {
   /** Takes an update of a list. A first version lets the lanes begin that test that list. */
   public void apply(long index, ListUpdate update) {
     lists.apply(index, update, store.nextSeq(), store.publicSeq(store.nextSeq()));
+    lapseEntries();
     openLanes();
+  }
+
+  private void lapseEntries() {
+    if (catalog.level().allows(FeatureLevel.V13)) {
+      lists.lapse(closedMs(), store.nextSeq(), store.publicSeq(store.nextSeq()));
+    }
   }
 
   private void openLanes() {

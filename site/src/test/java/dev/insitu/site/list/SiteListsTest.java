@@ -7,6 +7,7 @@ import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListPage;
 import dev.insitu.protocol.proto.ListPageQuestion;
 import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
@@ -17,7 +18,6 @@ import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
-import dev.insitu.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -36,7 +36,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Holds a site's lists against plain sets, under updates that are repeated, late or broken off. */
 class SiteListsTest {
@@ -83,26 +82,42 @@ class SiteListsTest {
   private SplittableRandom random;
   private long runs;
 
-  /** A known issue: see journal/losses-that-look-like-restarts.md. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void anEntryExpiresWithoutWordFromTheCoordinators() {
+  void anEntryExpiresWithoutWordFromTheCoordinatorsUntilTheyRenewIt() {
     Member member = new Member();
     member.lists.noteIndex(0);
     assertThat(member.lists.beginAt(ListAnchors.getDefaultInstance(), 0, 0)).isTrue();
+    member.apply(adding(1, Map.of("a", 1_000L, "b", 2_000L)));
+    member.lists.lapse(5_999, 10, 10);
+    member.lists.lapse(6_000, 20, 20);
+    member.lists.lapse(7_000, 30, 30);
+    member.lists.apply(2, adding(2, Map.of("a", 9_000L)), 40, 40);
+    member.lists.lapse(7_000, 40, 40);
+
+    assertThat(LongStream.of(19, 20, 30, 40))
+        .map(
+            seq ->
+                Stream.of("a", "b")
+                    .filter(text -> member.lists.named(LIST).at(seq).contains(text, false))
+                    .collect(Collectors.joining()))
+        .containsExactly("ab", "b", "", "a");
+    assertThat(member.lists.entries(LIST, "", 10)).containsExactly("a");
+    assertThat(member.lists.versions(LIST)).last().matches(it -> it.expiredByMs() == 2_000);
+    ListPage whole = member.lists.answer(ListPageQuestion.newBuilder().setList(LIST).build());
+    assertThat(whole.getExpiriesMap()).containsOnlyKeys("a", "b");
+  }
+
+  private static ListUpdate adding(int version, Map<String, Long> expiries) {
     ListUpdate.Builder update = ListUpdate.newBuilder().setList(LIST);
     update
         .getEditsBuilder()
-        .setTo(ListVersion.newBuilder().setNumber(1))
+        .setFrom(ListVersion.newBuilder().setNumber(version - 1))
+        .setTo(ListVersion.newBuilder().setNumber(version))
         .setComplete(true)
-        .setChanges(ChangeWriter.piece(List.of(Change.of("guest", true)).iterator(), 100))
-        .putExpiries("guest", 1_000);
-    member.apply(update.build());
-    ListPageQuestion all = ListPageQuestion.newBuilder().setList(LIST).build();
-    assertThat(member.lists.answer(all).getChanges()).isNotEmpty();
-    member.apply(update.setAtMs(2_000).build());
-
-    KnownBug.breaks(() -> assertThat(member.lists.answer(all).getChanges()).isEmpty());
+        .setChanges(ChangeWriter.piece(sorted(expiries.keySet()), 100))
+        .putAllExpiries(expiries)
+        .setAllExpiries(true);
+    return update.build();
   }
 
   static LongStream seeds() {

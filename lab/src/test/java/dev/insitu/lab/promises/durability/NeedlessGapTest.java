@@ -3,8 +3,10 @@ package dev.insitu.lab.promises.durability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.testing.KnownBug;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -45,10 +47,22 @@ class NeedlessGapTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "A debt is dropped only after half a minute without a cut.",
-      withExceptions = KnownBug.class)
   void twoCutsWithAShortReturnBetweenThemDoNotAddUp() {
+    assertThat(gapsAfterTwoCuts(15_000)).isEmpty();
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "Only a checkpoint shows that a backlog is decided.",
+      withExceptions = KnownBug.class)
+  void norDoTheyIfItEndsBeforeTheNextCheckpoint() {
+    List<Command.Gap> gaps = gapsAfterTwoCuts(4_000);
+
+    KnownBug.breaks(() -> assertThat(gaps).isEmpty());
+  }
+
+  private static List<Command.Gap> gapsAfterTwoCuts(long returnMs) {
     Stage plain = new Stage(Stage.RULES);
     plain.pass(2 * MINUTE_MS);
     for (int cut = 0; cut < 2; cut++) {
@@ -56,11 +70,11 @@ class NeedlessGapTest {
       plain.call("s0", 2, 1);
       plain.pass(35 * MINUTE_MS);
       plain.heal("s0");
-      plain.pass(15_000);
+      plain.pass(cut == 0 ? returnMs : 15_000);
     }
 
     assertThat(plain.alerts()).hasSize(2);
-    KnownBug.breaks(() -> assertThat(plain.gaps()).isEmpty());
+    return plain.gaps();
   }
 
   /** Returns the time of the oldest event, which is five minutes later still. */
