@@ -118,6 +118,14 @@ public final class Allowances {
     return of(rule).watermarks().getOrDefault(site, RuleWatermark.CURRENT);
   }
 
+  /**
+   * Whether the site has yet to go through its events for the rule. What it has sent of them for
+   * other rules, or in a lane that has since begun anew, is then known only to the log.
+   */
+  public boolean isUnchecked(LaneRule rule, SiteId site) {
+    return of(rule, site) == null || watermarkOf(rule, site).lags();
+  }
+
   public Allowances with(Lane lane, LaneRule rule, SiteId site, RuleWatermark watermark) {
     OfRule before = of(rule);
     Map<SiteId, RuleWatermark> watermarks = new HashMap<>(before.watermarks());

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.pending;
 
+import java.util.HashSet;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.shard.BackgroundWork;
@@ -70,6 +71,9 @@ public final class PendingLister {
    */
   private final Map<String, Map<Integer, Span>> awaited = new HashMap<>();
 
+  /** The rules with windows that stay listed until the heard sites have caught up. */
+  private final Set<Integer> catchingUp = new HashSet<>(0);
+
   public PendingLister(LaneEvaluator evaluator, ListedWindows listed) {
     this.evaluator = evaluator;
     this.lane = evaluator.state;
@@ -110,6 +114,15 @@ public final class PendingLister {
 
   public boolean hasDue() {
     return !changed.isEmpty();
+  }
+
+  /** Returns true once when the windows that were kept during a catch-up can be judged. */
+  public boolean takeCatchUp() {
+    return catchingUp.removeIf(
+        id -> {
+          LaneRule rule = lane.lane().member(id);
+          return rule == null || lane.context().keepsUp(rule);
+        });
   }
 
   /** The keys whose pending windows may not be listed yet. */
@@ -268,7 +281,9 @@ public final class PendingLister {
     found.forEach(window -> after.put(window.endMs(), window.listedBy(rule.rule())));
     for (PendingWindow old : before) {
       PendingWindow later = after.get(old.endMs());
-      if (!old.waitingFor().isEmpty() && !old.isListedByAnother(rule.rule()) && knewMore(old)) {
+      if (!old.waitingFor().isEmpty()
+          && !old.isListedByAnother(rule.rule())
+          && (awaitsCatchUp(rule, old) || knewMore(rule, old))) {
         after.put(old.endMs(), later == null ? old : both(old, later).listedBy(rule.rule()));
       } else if (later == null && !isKept.test(old)) {
         after.put(old.endMs(), old.decided());
@@ -279,15 +294,28 @@ public final class PendingLister {
     listed.change(changes);
   }
 
+  /** In a lane that has begun anew, the heard sites may have yet to tell of the window again. */
+  private boolean awaitsCatchUp(LaneRule rule, PendingWindow window) {
+    EvaluationContext context = lane.context();
+    boolean awaits =
+        !context.keepsUp(rule)
+            && window.waitingFor().stream().anyMatch(context.unheardNames()::contains)
+            && evaluator.isUndecided(rule, window);
+    if (awaits) {
+      catchingUp.add(rule.id());
+    }
+    return awaits;
+  }
+
   /**
    * Whether the owner that listed the window may have had what this one can't ask for: the claims
    * of a site that it waits for, or the event that ends it.
    */
-  private boolean knewMore(PendingWindow window) {
+  private boolean knewMore(LaneRule rule, PendingWindow window) {
     EvaluationContext context = lane.context();
     List<SiteId> absent =
         context.unheard().stream()
-            .filter(site -> context.lacksReports(site, window.key()))
+            .filter(site -> context.lacksReports(site, window.key()) || context.allowances().isUnchecked(rule, site))
             .toList();
     if (absent.isEmpty() || window.endMs() < context.horizonMs()) {
       return false;

@@ -600,11 +600,22 @@ public final class LaneState {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
       if (!own.isEmpty()
           && (!isPlainlyClear(state, rule, own, budgets.get())
-              || lacksAnUnheardSite && isMarked(state.key, rule, own.events(rule.withinMs())))) {
+              || (mayLackSentEvents(rule)
+                  && isMarked(state.key, rule, own.events(rule.withinMs()))))) {
         doubted.add(rule);
       }
     }
     return doubted;
+  }
+
+  /** Whether the keys' states may neither have nor bound some event that an unheard site sent. */
+  private boolean mayLackSentEvents(LaneRule rule) {
+    for (SiteId site : context.unheard()) {
+      if (lacksAnUnheardSite || context.allowances().isUnchecked(rule, site)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean lacksAnUnheardSite() {

@@ -362,6 +362,11 @@ final class ShardProcessor {
     evaluators.values().forEach(LaneEvaluator::tick);
     evictor.tick();
     owedReplay.tick(nowMs);
+    for (LaneEvaluator lane : evaluators.values()) {
+      if (lane.lister.takeCatchUp()) {
+        listedScan.restart();
+      }
+    }
     listedScan.tick(
         unheard.isEmpty()
             && evaluators.values().stream().noneMatch(lane -> lane.hasDue(WorkClass.OVERDUE))

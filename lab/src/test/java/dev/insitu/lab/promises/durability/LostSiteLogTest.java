@@ -102,34 +102,43 @@ class LostSiteLogTest {
         .containsExactly("+other", "+new");
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "The list is empty until the reopened lanes have been rescanned.",
-      withExceptions = KnownBug.class)
-  void aWindowThatWaitsForAnotherSiteStaysListedThroughALoss() {
-    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;"));
+  @ParameterizedTest
+  @CsvSource({"' WAIT FOR ALL SITES', 0, 2", "'', 1, 1", "'', 1, 2"})
+  void aWindowThatWaitsForAnotherSiteStaysListedThroughALoss(
+      String clause, int callsBeforeTheCut, int callsElsewhere) {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6" + clause + ";"));
+    stage.call("s1", callsBeforeTheCut, 0.9);
+    stage.pass(3_000);
     stage.cut("s1");
-    stage.call("s0", 2, 0.9);
+    stage.call("s0", callsElsewhere, 0.9);
     stage.pass(5_000);
-    assertThat(stage.pending(stage.active(), 10)).hasSize(1);
+    List<PendingWindow> listed = stage.pending(stage.active(), 10);
+    assertThat(listed).isNotEmpty();
 
     stage.world.sites.get("s2").forEach(Machine::kill);
     member().log.forceRestore(member().log.length());
     stage.world.sites.get("s2").forEach(Machine::start);
-    List<Integer> sizes = new ArrayList<>();
+    List<List<PendingWindow>> pages = new ArrayList<>();
     for (int asked = 0; asked < 100; asked++) {
       var unused =
           stage
               .active()
               .coordinator()
               .pending("", PendingWindow.Cursor.START, 10, stage.active().nowMs())
-              .thenAccept(page -> sizes.add(page.size()));
+              .thenAccept(pages::add);
       stage.pass(100);
     }
 
     assertThat(stage.gaps()).extracting(Command.Gap::site).containsExactly("s2");
-    assertThat(sizes).isSubsetOf(0, 1).endsWith(1);
-    KnownBug.breaks(() -> assertThat(sizes).containsOnly(1));
+    assertThat(pages)
+        .hasSizeGreaterThan(90)
+        .allSatisfy(
+            page ->
+                assertThat(page)
+                    .extracting(PendingWindow::cursor)
+                    .containsAll(listed.stream().map(PendingWindow::cursor).toList()));
+    assertThat(stage.pending(stage.active(), 10)).isEqualTo(listed);
+    assertThat(stage.alerts()).isEmpty();
   }
 
   /** What the coordinators still know when the site returns. */
