@@ -60,7 +60,10 @@ public final class ScanCursor {
   /** When its site last answered a request that it may be queued behind. */
   private long queuedMs = Time.MIN_TIME;
 
-  /** When it was first asked, and when it last moved on. Neither is set back by a repeat. */
+  /**
+   * When it was first asked, and a round trip later for each part that has come since. How small
+   * the parts are is not up to the site.
+   */
   private long owedSinceMs = Time.MAX_TIME;
 
   private int reconnections;
@@ -283,6 +286,9 @@ public final class ScanCursor {
     nextSlot = page.nextSlot();
     nextPart = page.nextPart();
     progressMs = nowMs;
+    if (asked && page.last()) {
+      owedSinceMs = Math.min(nowMs, owedSinceMs + Timeouts.ROUND_TRIP_MS);
+    }
     asked &= !page.last();
     if (repeated && page.last()) {
       // A second answer may follow, and must not be taken for a very quick one to the next request.

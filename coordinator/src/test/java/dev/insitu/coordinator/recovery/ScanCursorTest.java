@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.recovery;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.ingress.SiteStream;
@@ -67,6 +69,22 @@ class ScanCursorTest {
     assertThat(answer(cursor, Slots.END))
         .extracting(Scan::shards, Scan::sinceBeat)
         .containsExactly(0b110L, 890L);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"50, 0", "1000, 48000"})
+  void aSiteOwesOnlyTheTimeByWhichItsPartsAreSlow(long answerMs, long owedMs) {
+    ScanCursor cursor = stream.snapshot;
+    cursor.add(Shards.ALL, Scan.Scope.SNAPSHOT, 0);
+    long nowMs = 0;
+    for (int part = 0; part < 60; part++) {
+      Scan scan = cursor.request(() -> 1, 0, 0, 32, nowMs);
+      nowMs += answerMs;
+      cursor.receive(
+          new Scan.Page(1, scan.shards(), part, part + 1, true, 0, Time.MAX_TIME), true, nowMs);
+    }
+
+    assertThat(nowMs - cursor.owedSinceMs()).isEqualTo(owedMs);
   }
 
   private static Scan answer(ScanCursor cursor, int nextSlot) {
