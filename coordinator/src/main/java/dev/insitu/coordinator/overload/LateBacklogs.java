@@ -20,7 +20,7 @@ import java.util.Set;
  * Finds the rules whose alerts are late for the coordinators' own reasons. A long replay alone does
  * not show that, as the last owner has mostly decided its keys. It takes a queue that is longer
  * than an alert's deadline, or several keys whose verdicts are past it or whose alerts have come
- * late.
+ * late. In a replay that is itself well past its deadline, one such key is enough.
  */
 public final class LateBacklogs {
 
@@ -73,16 +73,18 @@ public final class LateBacklogs {
         String name = rule.rule().name();
         OwedWork own = owed.getOrDefault(name, OwedWork.NONE);
         long sinceMs = delayMs > Timeouts.ALERT_DEADLINE_MS ? nowMs - delayMs : Time.MAX_TIME;
-        if (own.lateKeys() >= OwedWork.SEVERAL_KEYS && !isCatchingUp(backMs, nowMs)) {
+        // Once a match of a replay is late, any key that is left of it may be another.
+        boolean replays = shards.isReplaying() || own.longest().cause() == Wait.Cause.OVERDUE_KEYS;
+        int several = replays && !isCatchingUp(backMs, nowMs - Timeouts.ALERT_DEADLINE_MS) ? 1 : OwedWork.SEVERAL_KEYS;
+        if (own.lateKeys() >= several && !isCatchingUp(backMs, nowMs)) {
           sinceMs =
               Math.min(sinceMs, nowMs - Math.max(own.longest().ms(), Timeouts.ALERT_DEADLINE_MS));
         }
         LateAlerts alerts = lateAlerts.get(name);
-        if (alerts != null && alerts.keys.size() >= OwedWork.SEVERAL_KEYS) {
+        if (alerts != null && alerts.keys.size() >= several) {
           sinceMs = Math.min(sinceMs, alerts.sinceMs);
         }
-        // Once some matches of a replay were late, any key that is left of it may be another.
-        if (shards.isReplaying() || own.longest().cause() == Wait.Cause.OVERDUE_KEYS) {
+        if (replays) {
           sinceMs = Math.min(sinceMs, lateSinceMs.getOrDefault(name, Time.MAX_TIME));
         }
         if (sinceMs < Time.MAX_TIME && !rule.isPreparing()) {

@@ -1,5 +1,7 @@
 package dev.insitu.lab.promises.exactness;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation;
@@ -170,6 +172,22 @@ class OrdealTest {
   @Test
   void noPendingWindowHasTooHighAProbability() {
     assertAtWorstLate(1_610_020_154, false);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Matches that takeovers have made old pass for those of a long outage.",
+      withExceptions = KnownBug.class)
+  void aRuleLagsAfterAChainOfTakeovers() {
+    List<String> wrong =
+        new Ordeal(980_720_100_034L, false, null)
+            .run().verdict().violations().stream()
+                .filter(it -> it.kind() != Violation.Kind.LATE)
+                .map(Violation::toString)
+                .toList();
+
+    assertThat(wrong).allMatch(it -> it.contains("lagging=false"));
+    KnownBug.breaks(() -> assertThat(wrong).isEmpty());
   }
 
   private static void assertAtWorstLate(long seed, boolean apart) {

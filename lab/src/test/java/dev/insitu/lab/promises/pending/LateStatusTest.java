@@ -1,5 +1,8 @@
 package dev.insitu.lab.promises.pending;
 
+import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.lab.simulator.Machine;
+import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.catalog.RuleStatus;
@@ -43,6 +46,33 @@ class LateStatusTest {
 
     assertThat(stage.alerts()).hasSize(phones.size() / 2);
     assertThat(status(stuck).state()).isEqualTo(RuleStatus.State.LIVE);
+  }
+
+  @Test
+  void aLongReplayLagsOnceOneOfItsFewMatchesIsLate() {
+    Stage stage =
+        new Stage(
+            Stage.RULES,
+            1,
+            world -> world.pieceLimits = new PieceLimits(1, 32, Long.MAX_VALUE, Long.MAX_VALUE));
+    stage.pass(15_000);
+    long nowMs = stage.active().nowMs();
+    stage.world.coordinators.forEach(Machine::kill);
+    List<String> phones = IntStream.range(0, 1_000).mapToObj(i -> "+" + i).toList();
+    stage.save("s0", phones, 0.9, nowMs);
+    stage.save("s1", phones.subList(0, 20), 0.9, nowMs);
+    stage.pass(5_000);
+    stage.world.coordinators.forEach(Machine::start);
+    stage.pass(20_000);
+
+    assertThat(stage.alerts()).hasSizeBetween(1, 19);
+    for (int second = 0; second < 300 && stage.alerts().size() < 20; second++) {
+      assertThat(status(stage.active()).state()).isEqualTo(RuleStatus.State.LAGGING);
+      stage.pass(1_000);
+    }
+    stage.pass(120_000);
+    assertThat(stage.alerts()).hasSize(20);
+    assertThat(status(stage.active()).state()).isEqualTo(RuleStatus.State.LIVE);
   }
 
   private static RuleStatus status(CoordinatorMachine machine) {
