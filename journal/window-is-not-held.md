@@ -48,7 +48,7 @@ The ordeal now counts an event as sent when it reaches any coordinator.
 | other option | why not |
 | --- | --- |
 | Keep dropped messages, and log them once their site is unheard | It costs nothing in a takeover, but the alert that waited for that site would come first. |
-| Hold all windows of the site for the time of a dropped message | It needs no memory, but one stolen member could then stop all alerts. |
+| Hold all windows of the site for the time of a dropped message | It needs no memory, but stops all alerts. It is [the last resort](events-without-room.md). |
 
 ## What no design can hold
 Take two runs. In the first, a site sends an event, and the site and the only coordinator that has received it are both lost before that coordinator has told anyone. In the second, the two are lost at the same instant, and nothing was sent.

@@ -46,6 +46,7 @@ final class IndexView {
   private final Int2LongOpenHashMap chunksByTag = new Int2LongOpenHashMap(0);
 
   private final Set<SentIndex.Chunk> withUntold = new HashSet<>();
+  private final Set<SentIndex.Chunk> withAnyKey = new HashSet<>();
   private final Set<String> askedSites = new HashSet<>();
   private long version = -1;
   private long growth = -1;
@@ -113,6 +114,13 @@ final class IndexView {
                         .isEmpty());
   }
 
+  /** The marks that stand in for events of any key. As a rule there are none. */
+  List<KeyTrace.StandIn> ofAnyKey() {
+    return withAnyKey.isEmpty()
+        ? List.of()
+        : withAnyKey.stream().map(chunk -> Objects.requireNonNull(chunk.ofAnyKey())).toList();
+  }
+
   /** Keeps the chunks of these sites, and of those that were asked about since the last call. */
   void keep(List<String> unheard) {
     askedSites.addAll(unheard);
@@ -153,6 +161,7 @@ final class IndexView {
       followed.set(followed.indexOf(one), null);
       shelves.remove(one.chunk.shelf);
       withUntold.remove(one.chunk);
+      withAnyKey.remove(one.chunk);
       staleEntries += one.entries;
     }
     if (!dropped.isEmpty() && staleEntries > live().mapToLong(one -> one.entries).sum()) {
@@ -180,6 +189,9 @@ final class IndexView {
             shard, one.entries, tag -> chunksByTag.put(tag, chunksByTag.get(tag) | bit));
     if (one.chunk.untold() != null) {
       withUntold.add(one.chunk);
+    }
+    if (one.chunk.ofAnyKey() != null) {
+      withAnyKey.add(one.chunk);
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Block;
@@ -19,6 +20,9 @@ import org.jspecify.annotations.Nullable;
 final class Keying {
   /** It tells stand-ins from other marks. An older build takes them for marks that never lapse. */
   private static final int STAND_IN_GAP_MS = Relevance.FINE_GAP_MS - 1;
+
+  /** Of a mark for events that a coordinator had no room for, so that their keys are unknown. */
+  private static final Relevance OF_ANY_KEY = new Relevance(0, 0);
 
   /** Equal for all rules with the same stream and key. */
   final Relevance relevance;
@@ -89,7 +93,7 @@ final class Keying {
   }
 
   @Nullable String keyOf(Mark mark) {
-    return relevance.hasKeyOf(mark.relevance()) ? mark.key() : null;
+    return relevance.hasKeyOf(mark.relevance()) && !isOfAnyKey(mark) ? mark.key() : null;
   }
 
   void forEachKey(Block block, Consumer<String> action) {
@@ -107,7 +111,17 @@ final class Keying {
             .filter(sent -> firstMs <= sent.event().time() && sent.event().time() <= lastMs)
             .anyMatch(sent -> wanted.equals(keyOf(sent)))
         || block.marks().stream()
-            .anyMatch(mark -> mark.meets(firstMs, lastMs) && wanted.equals(keyOf(mark)));
+            .filter(mark -> mark.meets(firstMs, lastMs))
+            .anyMatch(mark -> isOfAnyKey(mark) || wanted.equals(keyOf(mark)));
+  }
+
+  /** It holds all of the site's windows that meet the span, and needs feature level 13. */
+  static Mark markOfAnyKey(String site, Span span) {
+    return new Mark(OF_ANY_KEY, "", site, span.firstMs(), span.lastMs());
+  }
+
+  static boolean isOfAnyKey(Mark mark) {
+    return mark.relevance().equals(OF_ANY_KEY);
   }
 
   static boolean isStandIn(Mark mark) {

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.protocol.message.SentCommands.Mark;
+import java.util.Objects;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.cluster.Shards;
@@ -55,6 +57,9 @@ final class SentIndex {
     /** From the first to the last of the marks that hide an event's key or time. */
     private volatile @Nullable Span untold;
 
+    /** All its marks {@link Keying#isOfAnyKey of any key} as one, with the beat of the last. */
+    private volatile KeyTrace.@Nullable StandIn ofAnyKey;
+
     /** How many rows have arrived so far. */
     private final AtomicInteger arrivals = new AtomicInteger();
 
@@ -74,6 +79,10 @@ final class SentIndex {
 
     @Nullable Span untold() {
       return untold;
+    }
+
+    KeyTrace.@Nullable StandIn ofAnyKey() {
+      return ofAnyKey;
     }
 
     /** While it stays the same, {@link #readTags} has nothing new. */
@@ -121,6 +130,11 @@ final class SentIndex {
             .filter(mark -> keying.keyOf(mark) == null || mark.firstMs() < mark.lastMs())
             .forEach(mark -> untold = new Span(mark.firstMs(), mark.lastMs()).hull(untold));
       }
+      for (Mark mark : row.block.marks()) {
+        if (Keying.isOfAnyKey(mark)) {
+          addOfAnyKey(mark, row.block.beat());
+        }
+      }
       keying.forEachKey(
           row.block,
           key -> {
@@ -132,6 +146,15 @@ final class SentIndex {
             }
           });
       places.add(new Place(row));
+    }
+
+    private synchronized void addOfAnyKey(Mark mark, long beat) {
+      KeyTrace.StandIn old = Objects.requireNonNullElse(ofAnyKey, new KeyTrace.StandIn(mark, beat));
+      Span span =
+          new Span(mark.firstMs(), mark.lastMs())
+              .hull(new Span(old.mark().firstMs(), old.mark().lastMs()));
+      ofAnyKey =
+          new KeyTrace.StandIn(Keying.markOfAnyKey(mark.site(), span), Math.max(old.beat(), beat));
     }
   }
 

@@ -138,18 +138,29 @@ public final class UnheardEvents {
   }
 
   /**
-   * Whether no alert on these events may leave out a site. That is also so for a rule that came
-   * after 0.1.0 had marked events of an unheard site among them, since nothing tells their keys
-   * under that rule.
+   * Whether no alert on these events may leave out a site. That is also so if an unheard site has
+   * sent events among them whose keys nothing tells: a coordinator had no room for them, or 0.1.0
+   * had marked them before the rule came.
    */
   public boolean waitsForAllSites(LaneRule rule, Span span, EvaluationContext context) {
-    Span earlier =
-        span.within(Time.MIN_TIME, context.lane().starterOf(rule).fromMs() + Time.EARLIEST_MS);
-    if (rule.rule().waitsForAllSites() || earlier.isEmpty() || context.unheard().isEmpty()) {
+    if (rule.rule().waitsForAllSites() || context.unheard().isEmpty()) {
       return rule.rule().waitsForAllSites();
     }
     follow(context.unheard(), span.firstMs());
-    return view.hasUntold(earlier, site -> unheardSite(site, context) != null);
+    for (KeyTrace.StandIn standIn : view.ofAnyKey()) {
+      Mark mark = standIn.mark();
+      if (mark.meets(span.firstMs(), span.lastMs())
+          && rule.rule().covers(mark.site())
+          && unheardSite(mark.site(), context) != null
+          && !hasLoggedAll(mark.site(), standIn.beat())) {
+        standInBeats.merge(mark.site(), standIn.beat(), Math::max);
+        return true;
+      }
+    }
+    Span earlier =
+        span.within(Time.MIN_TIME, context.lane().starterOf(rule).fromMs() + Time.EARLIEST_MS);
+    return !earlier.isEmpty()
+        && view.hasUntold(earlier, site -> unheardSite(site, context) != null);
   }
 
   /** Whether an unheard site has sent an event of the key in this span that the rule may read. */

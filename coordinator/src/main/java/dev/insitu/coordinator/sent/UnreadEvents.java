@@ -1,5 +1,9 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.clock.Time;
+import java.util.Comparator;
+import dev.insitu.coordinator.state.Span;
 import dev.insitu.coordinator.catalog.StatementCheck;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardEnvironment;
@@ -30,7 +34,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Logs the events among statements that no shard will read. Their site may be cut off before it
  * says them again, and their windows must then wait. Any coordinator can do that, also one that
- * owns nothing.
+ * owns nothing. Of a site that sends more than may wait for the log, only the times are kept.
  */
 public final class UnreadEvents {
   private final ShardEnvironment environment;
@@ -42,6 +46,9 @@ public final class UnreadEvents {
   private static final class Backlog {
     final Deque<Outbox.Part> parts = new ArrayDeque<>();
     long bytes;
+
+    /** The times in which events that had no room are marked for any key. */
+    @Nullable Span marked;
   }
 
   /**
@@ -85,13 +92,14 @@ public final class UnreadEvents {
     boolean isOfLevel8 = environment.alertLog().sent().format8().isInForce();
     Backlog backlog = backlogs.computeIfAbsent(site, unused -> new Backlog());
     for (Statement statement : statements) {
-      if (statement instanceof Statement.OfKey own
-          && timeOf(own) != Statement.Raise.NO_VIOLATION
-          && (backlog.bytes <= mostBytes || isOfLevel8)) {
+      if (statement instanceof Statement.OfKey own && timeOf(own) != Statement.Raise.NO_VIOLATION) {
         if (keyings.isEmpty()) {
           lanes.forEach(lane -> keyings.put(lane, new Keying(lane.stream(), lane.key())));
         }
-        Outbox.Part part = partOf(site, own, laneOf.apply(own.lane()), keyings, work, nowMs);
+        Outbox.Part part =
+            backlog.bytes <= mostBytes || isOfLevel8
+                ? partOf(site, own, laneOf.apply(own.lane()), keyings, work, nowMs)
+                : partOfAnyKey(site, timeOf(own), backlog, keyings, nowMs);
         if (part != null) {
           backlog.parts.add(part);
           backlog.bytes += part.heapBytes();
@@ -103,6 +111,30 @@ public final class UnreadEvents {
       // The key's owner may be another coordinator, whose alerts can't take these along.
       environment.proposer().outbox().release();
     }
+  }
+
+  /** Each new mark reaches twice as far from the present as it must, so few are ever needed. */
+  private Outbox.@Nullable Part partOfAnyKey(
+      SiteId site, long timeMs, Backlog backlog, Map<Lane, Keying> keyings, long nowMs) {
+    if (backlog.marked != null && backlog.marked.contains(new Span(timeMs, timeMs))) {
+      return null;
+    }
+    Lane longest = keyings.keySet().stream().max(Comparator.comparingLong(Lane::withinMs)).orElse(null);
+    if (longest == null
+        || !SentRecorder.mayCount(timeMs, longest, nowMs)
+        || !environment.alertLog().catalog().level().allows(FeatureLevel.V13)) {
+      return null;
+    }
+    long farMs = 2 * timeMs - nowMs;
+    Span span = new Span(Time.floor(Math.min(farMs, nowMs)), Time.ceil(Math.max(farMs, nowMs)));
+    backlog.marked = span.hull(backlog.marked);
+    Block block =
+        Block.growing(nowMs / beatMs, longest.withinMs() > SentLog.LONGEST_SHORT_WINDOW_MS);
+    Mark mark = Keying.markOfAnyKey(site.name(), backlog.marked);
+    block.marks().add(mark);
+    Keying keying = Objects.requireNonNull(keyings.get(longest));
+    return new Outbox.Part(
+        Shards.of(mark.key()), mark.key(), keying, site, block, OpenKey.NO_BEAT, null);
   }
 
   /** Without its lane, an event is marked in each lane that it fits, or else by its key in all. */

@@ -25,7 +25,6 @@ import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.testing.KnownBug;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -34,7 +33,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A site ignores its credit, and sends far more than fits while the shards get no turn. */
 class DroppedReportsTest implements Workers {
@@ -55,6 +53,7 @@ class DroppedReportsTest implements Workers {
   private static final int CALLS_PER_REPORT = 500;
 
   private final Set<Value> logged = new HashSet<>();
+  private final List<Command.Mark> marks = new ArrayList<>();
   private final Queue<byte[]> entries = new ArrayDeque<>();
   private final Queue<Runnable> turns = new ArrayDeque<>();
   private final List<Message> toGateway = new ArrayList<>();
@@ -106,13 +105,21 @@ class DroppedReportsTest implements Workers {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The heap is bounded, and this site ignores its credit.",
-      withExceptions = KnownBug.class)
-  void everyEventIsLoggedOnceTheLogGoesOn() {
+  void noAlertPassesOverAnEventThatHadNoRoom() {
     flood(() -> {});
 
-    KnownBug.breaks(() -> assertThat(logged.size()).isEqualTo(REPORTS * CALLS_PER_REPORT));
+    assertThat(marks).hasSize(1);
+    assertThat(passesOver((REPORTS - 1) + "-0", NOW_MS)).isFalse();
+    assertThat(passesOver((REPORTS - 1) + "-0", NOW_MS - 10_000)).isTrue();
+    assertThat(passesOver((REPORTS - 1) + "-0", NOW_MS + 70_000)).isTrue();
+  }
+
+  /** Whether the log takes an alert that leaves out the site, from an owner that has read none. */
+  private boolean passesOver(String key, long endMs) {
+    Command.Alert alert =
+        new Command.Alert(
+            false, "busy", 1, "calls", key, endMs, 1, endMs, endMs, List.of("s0"), List.of());
+    return !log.sent().contradicts(alert, SCRIPT.rules().get(0), 0);
   }
 
   private void flood(Runnable afterEachReport) {
@@ -157,8 +164,10 @@ class DroppedReportsTest implements Workers {
       for (Command command : CommandCodec.decode(entries.element())) {
         if (command instanceof Command.Block block) {
           block.events().forEach(sent -> logged.add(sent.event().values().get(0)));
+          marks.addAll(block.marks());
         }
       }
+      log.apply(log.appliedIndex() + 1, entries.element());
       proposer.onApplied(entries.remove());
     }
   }

@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.pending;
 
+import dev.insitu.protocol.message.PendingWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.shard.ShardStats;
@@ -1196,6 +1197,35 @@ class SentEventHoldsItsWindowTest {
     callWithCallee(stage, "s1");
 
     assertRevisedInsteadOfHeld(stage);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void eventsThatHadNoRoomHoldAllWindowsOfTheirTime(boolean restarts) {
+    Stage stage = new Stage(Stage.RULES);
+    stage.pass(5_000);
+    stage.cut("s0");
+    long nowMs = stage.active().nowMs();
+    Command.Block block = Command.Block.growing(stage.world.topology.beatOf(nowMs), false);
+    block.marks().add(new Command.Mark(new Relevance(0, 0), "", "s0", nowMs, nowMs));
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(block)));
+    stage.pass(1_000);
+    if (restarts) {
+      stage.restartCoordinators();
+    }
+    stage.pass(30_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(3_000);
+
+    assertThat(stage.alerts()).isEmpty();
+    assertThat(stage.pending(stage.active(), 10)).extracting(PendingWindow::key).contains("+1");
+
+    stage.heal("s0");
+    stage.pass(30_000);
+    stage.cut("s0");
+    stage.save("s1", List.of("+3", "+3"), 0.9, stage.active().nowMs());
+    stage.pass(3_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::key).containsOnly("+1", "+3");
   }
 
   private static void assertRevisedInsteadOfHeld(Stage stage) {
