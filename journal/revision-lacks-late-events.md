@@ -23,4 +23,6 @@ and `anOwnerThatMissedASecondCutWaitsForAllThatTheSiteCameBackWith`.
 
 ## Cost
 Such a revision comes only when the second site returns. If that takes over an hour, the window gets a `gap` record, where it used to get a partial revision.
+That wait can't be ended (`RevisionTest.aRevisionComesWhileASecondSiteOfItsWindowIsAway` is expected to fail). A record has one `as_of` for all sites. One that counts A's last event is later than B's last report,
+and two runs that differ only in what B has saved since then look the same. So such a record must leave B out, and would tell less than the alert did.
 After a restart or a takeover, a revision also waits for B if A saved an event of the window only after its return.

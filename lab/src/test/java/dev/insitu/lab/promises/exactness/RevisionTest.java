@@ -1,5 +1,7 @@
 package dev.insitu.lab.promises.exactness;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -68,6 +70,32 @@ class RevisionTest {
     Command.Alert last = cuts.alerts().get(cuts.alerts().size() - 1);
     assertThat(last.unheard()).isEmpty();
     assertThat(last.probability()).isCloseTo(0.9348, within(1e-9));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only s1 knows whether it has saved more of the window since it was cut off.",
+      withExceptions = KnownBug.class)
+  void aRevisionComesWhileASecondSiteOfItsWindowIsAway() {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    stage.cut("s2");
+    long thenMs = stage.active().nowMs();
+    stage.pass(3_000);
+    stage.call("s0", 1, 0.8, thenMs + 2_000);
+    stage.call("s1", 1, 0.8, thenMs + 2_000);
+    stage.pass(5_000);
+    stage.cut("s1");
+    stage.pass(5_000);
+    stage.call("s2", 1, 0.9, thenMs + 1_000);
+    stage.pass(2_000);
+    stage.heal("s2");
+    stage.pass(20_000);
+    List<Command.Alert> whileAway = stage.alerts();
+    stage.heal("s1");
+    stage.pass(30_000);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::revision).containsExactly(false, true);
+    KnownBug.breaks(() -> assertThat(whileAway).hasSize(2));
   }
 
   /** The log has the window as of the first return of s2, the only one that the next owner sees. */
