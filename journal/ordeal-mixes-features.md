@@ -9,7 +9,7 @@ No seed removed a site, accepted a loss or restored the alert log, and random tr
 | it was | it is now |
 | --- | --- |
 | Any earlier outage excused a gap of any width. | Outages or lags must span the expiry of all its windows, to within the minutes that gaps are rounded to (`GapCheck`). |
-| Only a complete alert that named no site was held to be the earliest, and only by the events of its own window. | Every alert is, against each earlier window that it stands for (`EarliestCheck`). The order of two alerts in the log is still free. |
+| Only a complete alert that named no site was held to be the earliest, and only by the events of its own window. | Every alert is, against each earlier window that it stands for (`EarliestCheck`). |
 | Only an identical revision was a repeat. | So is one that adds no event of a site that was unheard. |
 | The engine's `PartialTest` said whether a wait was right. | The reference does (`PartlyKnown`). |
 
@@ -32,14 +32,22 @@ A forged push can repeat a number, so the three tests with a lying site name it 
 
 `MixedKeys` was written with those bugs in mind, so this says little about others.
 
+## What the first seeds showed
+
+| seed | what the checker said | what we found |
+| --- | --- | --- |
+| several | The pending list leaves out windows after an accepted loss. | [Mended.](pending-in-a-reopened-lane.md) |
+| 300721000013 | A status names a healthy site. | [Mended.](long-lookup-named-its-site.md) |
+| 980721000000, 980720100034 | A rule does not lag while its alerts wait. | [Mended for the first.](late-replay-said-live.md) |
+| 100720200017 | The same. | **The checker was wrong.** One key waited for its own events, and was listed as `evaluating`, which is what is promised. `LagStatusCheck` now takes that for a single key that every page lists. |
+| 2000000003305 | A pending window's probability is too high. | **The checker was wrong.** The window ended in an absence, 148 minutes ahead, and was held against a version that came after the page. `ListingCheck` now goes by the version in force at the page, and so also judges a version's first minute, which it had skipped. |
+| 2000000003303, 990000000127 | Alerts are missing. | They end before their loads do, under tiny limits. With 700 s and 400 s of calm all alerts come, and the first is on time with the usual limits. |
+| 300077300037 | Alerts are up to 19 s late. | It is on time with the usual limits. |
+
+Three more excuses of the checker are gone. An alert that reached the log later stands for a skipped hit only if it was due by then. A loss explains no gap that is wider than its events' windows. And no rule may wait for a site whose removal is in the log.
+
 ## What is left
 
-- **For a moment after a site's accepted loss, the pending list leaves out windows that wait for another site.** The loss reopens all lanes, and a listed window is shown only while its lane has it undecided.
-  `PendingWindowScan` should wait for the reopened lanes as it does for a replay. We had no time to try that. `LostSiteLogTest.aWindowThatWaitsForAnotherSiteStaysListedThroughALoss` is expected to fail.
-- With tiny limits, seeds 980721000000, 980720100034 and 100720200017 say that a rule does not lag while an alert waits 18 to 126 s, and 300721000013 names a healthy site in a status. They are not traced.
-- Seed 990000000127 ends before its load does. With 400 s of calm in place of 75 its missing alerts all come.
 - A restore in the ordeal loses no change of a rule or list, since the checker can't merge two histories of those.
 - In one mixed run, `CommittedRules` gave a version the number 17 and the cluster gave it 2, so its alert was called false. That class replays the log one command at a time, which may be why. It is not traced.
-- Seed 2000000003305 lists a pending window with too high a probability. It is not traced.
-- Seed 2000000003303 has tiny limits, and ends with 27 alerts missing while others are three minutes late. We did not see whether they come.
 - Seed 2000000001304 is said to miss a match. That window lost an event, and ends before the instant 0, at which a gap begins. Only the simulator has such times.

@@ -138,9 +138,11 @@ final class DeadlineCheck {
       if (seenByEnd.isEmpty() && !hasLate && !sliding.isHit()) {
         continue;
       }
-      long seenMs = Math.min(firstSeenMs(seenByEnd, endMs), evidence.givenUpMs(key, endMs));
-
       List<Saved> window = evidence.window(events, endMs);
+      if (window.stream().anyMatch(it -> evidence.isRemoved(it.site(), it.ackedAtMs()))) {
+        continue; // No coordinator listens to the site that acknowledged it.
+      }
+      long seenMs = Math.min(firstSeenMs(seenByEnd, endMs), evidence.givenUpMs(key, endMs));
       long owedBeforeMs =
           owedBeforeMs(
               key,

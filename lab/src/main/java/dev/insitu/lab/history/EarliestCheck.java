@@ -8,8 +8,8 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.reference.SlidingWindow;
 import dev.insitu.rules.Rule;
 import java.util.List;
-import java.util.TreeSet;
-import java.util.stream.Collectors;
+import java.util.Objects;
+import java.util.TreeMap;
 import java.util.stream.LongStream;
 
 /**
@@ -30,26 +30,49 @@ final class EarliestCheck {
   void run(List<Violation> violations) {
     evidence.recordsByKey.forEach(
         (key, records) -> {
-          // An alert whose first proposal was lost can reach the log after a later one.
-          TreeSet<Long> alerted =
-              evidence.allVersionsByKey.getOrDefault(key, List.of()).stream()
-                  .map(seen -> seen.alert().endMs())
-                  .collect(Collectors.toCollection(TreeSet::new));
+          // By their ends, the places in the log of the key's alerts.
+          TreeMap<Long, Integer> places = new TreeMap<>();
+          for (Seen seen : evidence.allVersionsByKey.getOrDefault(key, List.of())) {
+            places.putIfAbsent(seen.alert().endMs(), places.size());
+          }
           records.stream()
               .map(Seen::alert)
               .filter(alert -> !alert.revision())
-              .forEach(alert -> check(alert, firstUncoveredMs(alert, alerted), violations));
+              .forEach(alert -> check(alert, firstUncoveredMs(alert, places), violations));
         });
   }
 
   /** The first end that the alert stands for, and no earlier alert does. */
-  private long firstUncoveredMs(Command.Alert alert, TreeSet<Long> alerted) {
-    Long beforeMs = alerted.lower(alert.endMs());
+  private long firstUncoveredMs(Command.Alert alert, TreeMap<Long, Integer> places) {
+    Long beforeMs = places.lowerKey(alert.endMs());
+    while (beforeMs != null
+        && beforeMs + 2 * rule.quietMs() > alert.endMs()
+        && Objects.requireNonNull(places.get(beforeMs))
+            > Objects.requireNonNull(places.get(alert.endMs()))
+        && !wasDueBy(alert, beforeMs)) {
+      beforeMs = places.lowerKey(beforeMs);
+    }
     return LongStream.of(
             alert.endMs() - rule.quietMs() + 1,
             alert.raisedAtMs() - Time.LATEST_MS,
             beforeMs == null ? Time.MIN_TIME : beforeMs + rule.quietMs())
         .reduce(evidence.term.fromMs(), Math::max);
+  }
+
+  /**
+   * An alert whose first proposal was lost can reach the log after a later one. It counts for that
+   * only if it was a hit by then, or is another version's, which this check does not judge.
+   */
+  private boolean wasDueBy(Command.Alert alert, long endMs) {
+    if (endMs < evidence.term.fromMs()) {
+      return true;
+    }
+    return rule.settles()
+        ? hasSettledAsHit(alert, endMs)
+        : evidence.reference.isHit(
+            Evidence.select(
+                evidence.window(alert.key(), endMs),
+                it -> it.saved().savedAtMs() <= alert.asOfMs()));
   }
 
   private void check(Command.Alert alert, long fromMs, List<Violation> violations) {

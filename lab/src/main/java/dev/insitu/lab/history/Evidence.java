@@ -32,7 +32,7 @@ final class Evidence {
   /** When this version may lag. */
   final List<Fault> lags;
 
-  /** The faults and the lags together. */
+  /** The faults and the lags together, for as long as a verdict may wait for them. */
   final List<Fault> hindrances;
 
   final long endMs;
@@ -66,7 +66,9 @@ final class Evidence {
     this.reference = new Reference(rule);
     this.faults = history.faults;
     this.lags = Lags.of(history, term);
-    this.hindrances = Stream.concat(faults.stream(), lags.stream()).toList();
+    this.hindrances =
+        Stream.concat(faults.stream().map(it -> endedByRemoval(it, history, log)), lags.stream())
+            .toList();
     this.endMs = endMs;
     this.history = history;
     List<List<Saved>> bySite =
@@ -94,6 +96,21 @@ final class Evidence {
         }
       }
     }
+  }
+
+  /** Once the log tells of a site's removal, no verdict waits for it. */
+  private static Fault endedByRemoval(Fault fault, History history, List<Sighting> log) {
+    long untilMs = fault.untilMs();
+    for (Loss loss : history.losses) {
+      if (loss.isRemoval() && loss.site().equals(fault.site()) && untilMs == Time.MAX_TIME) {
+        untilMs =
+            log.stream()
+                .filter(it -> it.record() instanceof Command.Gap gap && loss.isToldBy(gap))
+                .mapToLong(Sighting::seenAtMs)
+                .reduce(untilMs, Math::min);
+      }
+    }
+    return new Fault(fault.kind(), fault.site(), fault.fromMs(), untilMs);
   }
 
   /**

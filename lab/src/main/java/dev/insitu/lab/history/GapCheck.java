@@ -27,10 +27,32 @@ final class GapCheck {
   void check(Command.Gap gap, long seenMs, List<Violation> violations) {
     if (!hasCause(gap, seenMs)
         && !tellsOfARestore(gap)
-        && history.losses.stream().noneMatch(it -> it.isToldBy(gap))) {
+        && history.losses.stream().noneMatch(it -> it.isToldBy(gap) && isNoWiderThan(it, gap))) {
       violations.add(
-          new Violation(Kind.GAP, gap + " has windows that expired in no outage or lag"));
+          new Violation(Kind.GAP, gap + " has windows that no outage, lag or loss bears on"));
     }
+  }
+
+  /** Whether each of its windows could hold an event that was lost, or was yet to be judged. */
+  private boolean isNoWiderThan(Loss loss, Command.Gap gap) {
+    long sinceMs = loss.isRemoval() ? loss.atMs() : lastKeptMs(loss);
+    List<Fault> hindrances = hindrances();
+    for (int i = hindrances.size() - 1; i >= 0; i--) {
+      if (hindrances.get(i).showsBetween(sinceMs - ROUNDING_MS, sinceMs)) {
+        sinceMs = hindrances.get(i).fromMs();
+      }
+    }
+    long reachMs = history.terms.stream().mapToLong(it -> it.rule().reachMs()).max().orElse(0);
+    return gap.fromMs() >= sinceMs - Time.EVALUATED_MS - ROUNDING_MS
+        && gap.untilMs() <= gap.raisedAtMs() + reachMs + ROUNDING_MS;
+  }
+
+  private long lastKeptMs(Loss loss) {
+    return history.saved.values().stream()
+        .flatMap(List::stream)
+        .filter(it -> it.site().equals(loss.site()) && it.saved().seq() < loss.fromSeq())
+        .mapToLong(it -> it.saved().savedAtMs())
+        .reduce(Time.MIN_TIME, Math::max);
   }
 
   void checkLossesAreTold(List<Sighting> log, List<Violation> violations) {
@@ -73,19 +95,22 @@ final class GapCheck {
 
   /** A window that has waited for one site may go on to wait for another, or for a lagging rule. */
   private boolean wasHinderedThroughout(Command.Gap gap) {
-    List<Fault> hindrances =
-        Stream.concat(
-                history.faults.stream().filter(GapCheck::isOutage),
-                history.terms.stream().flatMap(term -> Lags.of(history, term).stream()))
-            .sorted(Comparator.comparingLong(Fault::fromMs))
-            .toList();
     long reachedMs = gap.fromMs() + Time.EVALUATED_MS + ROUNDING_MS;
-    for (Fault hindrance : hindrances) {
+    for (Fault hindrance : hindrances()) {
       if (hindrance.fromMs() <= reachedMs) {
         reachedMs = Math.max(reachedMs, hindrance.recoveredMs() + ROUNDING_MS);
       }
     }
     return reachedMs >= gap.untilMs() + Time.LATEST_MS;
+  }
+
+  /** All outages and lags, by their beginnings. */
+  private List<Fault> hindrances() {
+    return Stream.concat(
+            history.faults.stream().filter(GapCheck::isOutage),
+            history.terms.stream().flatMap(term -> Lags.of(history, term).stream()))
+        .sorted(Comparator.comparingLong(Fault::fromMs))
+        .toList();
   }
 
   private static boolean isOutage(Fault fault) {

@@ -1,5 +1,12 @@
 package dev.insitu.lab.history;
 
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.lab.history.History.PendingPage;
+import dev.insitu.protocol.message.PendingWindow.Cursor;
+import dev.insitu.protocol.message.PendingWindow;
+import java.util.Objects;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.KeyAnswer;
 import dev.insitu.lab.history.History.LagAnswer;
@@ -34,10 +41,17 @@ final class LagStatusCheck {
             .filter(it -> it.rule().equals(rule) && !it.lagging() && isCalm(it.askedMs()))
             .toList();
     if (!evidence.lags.isEmpty() && !denials.isEmpty()) {
+      Map<Seen, Long> completedMs = new LinkedHashMap<>();
       evidence.recordsByKey.values().stream()
           .flatMap(List::stream)
           .filter(seen -> !seen.alert().revision())
-          .forEach(seen -> checkShown(seen, deadlines, denials));
+          .forEach(
+              seen ->
+                  completedMs.put(
+                      seen,
+                      deadlines.completedMs(
+                          evidence.window(seen.alert().key(), seen.alert().endMs()))));
+      denials.forEach(denial -> checkDenial(denial, completedMs));
     }
   }
 
@@ -47,21 +61,45 @@ final class LagStatusCheck {
         .noneMatch(it -> it.showsBetween(atMs - NOTICE_MS, atMs));
   }
 
-  private void checkShown(Seen seen, DeadlineCheck deadlines, List<LagAnswer> denials) {
-    long completedMs =
-        deadlines.completedMs(evidence.window(seen.alert().key(), seen.alert().endMs()));
-    denials.stream()
-        .filter(
-            it ->
-                completedMs + NOTICE_MS + evidence.allowedDelayMs(seen.alert().key(), seen.atMs())
-                    <= it.askedMs())
-        .filter(it -> it.askedMs() + Fault.DEADLINE_MS <= seen.atMs())
+  /** Promise 6: if only one key's verdicts wait, the pending list shows that, and not the rule. */
+  private void checkDenial(LagAnswer denial, Map<Seen, Long> completedMs) {
+    List<Seen> waiting =
+        completedMs.entrySet().stream()
+            .filter(it -> isOverdue(it.getKey(), it.getValue(), denial.askedMs()))
+            .map(Map.Entry::getKey)
+            .toList();
+    boolean isOneKey = waiting.stream().map(seen -> seen.alert().key()).distinct().count() == 1;
+    waiting.stream()
+        .filter(seen -> !isOneKey || !isListed(seen, Objects.requireNonNull(completedMs.get(seen))))
         .findFirst()
         .ifPresent(
-            denial ->
+            seen ->
                 report(
                     "%s while %s waited from %d until %d"
-                        .formatted(denial, seen.alert().id(), completedMs, seen.atMs())));
+                        .formatted(denial, seen.alert().id(), completedMs.get(seen), seen.atMs())));
+  }
+
+  private boolean isOverdue(Seen seen, long completedMs, long atMs) {
+    return completedMs + NOTICE_MS + evidence.allowedDelayMs(seen.alert().key(), seen.atMs())
+            <= atMs
+        && atMs + Fault.DEADLINE_MS <= seen.atMs();
+  }
+
+  /** Whether the pages of its wait have its key as evaluating, and there are some. */
+  private boolean isListed(Seen seen, long completedMs) {
+    Cursor last = new Cursor(seen.alert().rule(), seen.alert().key(), Time.MAX_TIME);
+    List<PendingPage> pages =
+        history.pendingPages.stream()
+            .filter(page -> isOverdue(seen, completedMs, page.askedMs()) && isCalm(page.askedMs()))
+            .filter(page -> page.reachesPast(last))
+            .toList();
+    return !pages.isEmpty()
+        && pages.stream()
+            .allMatch(
+                page ->
+                    page.windows().stream()
+                        .filter(PendingWindow::evaluating)
+                        .anyMatch(it -> it.rule().equals(last.rule()) && it.key().equals(last.key())));
   }
 
   /**

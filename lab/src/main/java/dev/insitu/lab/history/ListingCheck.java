@@ -56,22 +56,28 @@ final class ListingCheck {
     Set<PendingWindow> checked = new HashSet<>();
     for (PendingPage page : history.pendingPages) {
       for (PendingWindow window : page.windows()) {
-        if (!window.rule().equals(rule.name())
-            || !isOwn(window.endMs())
-            || mayFlood(window.key(), page)) {
+        if (!window.rule().equals(rule.name()) || mayFlood(window.key(), page)) {
           continue;
-        } else if (!window.waitingFor().stream().allMatch(site -> mayBeSilent(site, page))) {
+        } else if (isOwn(window.endMs())
+            && !window.waitingFor().stream().allMatch(site -> mayBeSilent(site, page))) {
           violations.add(new Violation(Kind.STATUS, page + " names a site without a fault"));
         }
-        // A window that is dated ahead may have been listed under the version before.
         if (window.atLeast() > 0
-            && window.endMs() > evidence.term.fromMs() + Time.EARLIEST_MS + Fault.DEADLINE_MS
+            && hasListed(window, page)
             && checked.add(window)
             && isOverstated(window)) {
-          violations.add(new Violation(Kind.STATUS, window + " has too high a probability"));
+          String detail = "%s has too high a probability at %d".formatted(window, page.askedMs());
+          violations.add(new Violation(Kind.STATUS, detail));
         }
       }
     }
+  }
+
+  /** A window that has yet to end is listed by the version that is in force meanwhile. */
+  private boolean hasListed(PendingWindow window, PendingPage page) {
+    return evidence.term.fromMs() <= Math.min(window.endMs(), dueMs(page))
+        && Math.min(window.endMs(), page.answeredMs() + Fault.DEADLINE_MS)
+            < evidence.term.untilMs();
   }
 
   /** With SETTLE, the probability so far is no lower bound. */

@@ -1,5 +1,6 @@
 package dev.insitu.lab.history;
 
+import dev.insitu.protocol.clock.Time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation.Kind;
@@ -382,6 +383,67 @@ class CheckerTest {
     history.saved("calls", List.of(new SavedEvent(0, 10_100, call("s2", 69_500))), 10_110);
     publish(alertOnTheSecondEvent(69_500).withUnheard(List.of(cut)), 10_700);
     assertThat(broken()).hasSize(missed).isSubsetOf(Kind.MISSED);
+  }
+
+  @Test
+  void letsNoAlertOnLaterEventsStandForAHitThatWasPassedOver() {
+    history.saved("calls", List.of(new SavedEvent(0, 10_100, call("s2", 69_500))), 10_110);
+    publish(alertOnTheSecondEvent(69_500), 10_700);
+    SavedEvent late = new SavedEvent(0, 30_000, call("s3", 8_000));
+    history.saved("calls", List.of(late), 30_010);
+    publish(alert(false, 9_000, 0.81, 30_500), 30_700);
+    assertThat(broken()).containsExactly(Kind.MISSED);
+  }
+
+  @Test
+  void takesNoGapThatIsFarWiderThanItsLoss() {
+    publish(alert, 10_700);
+    history.lost(Loss.byRemoval("s2", 2 * HOUR_MS));
+    long fromMs = 2 * HOUR_MS - Time.EVALUATED_MS;
+    publish(new Command.Gap("s2", fromMs, 2 * HOUR_MS + 120_000, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).isEmpty();
+
+    publish(new Command.Gap("s2", 0, 2 * HOUR_MS + 120_000, 2 * HOUR_MS), 2 * HOUR_MS);
+    publish(new Command.Gap("s2", fromMs, 3 * HOUR_MS, 2 * HOUR_MS), 2 * HOUR_MS);
+    assertThat(broken()).containsExactly(Kind.GAP, Kind.GAP);
+  }
+
+  @Test
+  void letsNoRuleWaitForASiteThatHasBeenRemoved() {
+    history = start(true);
+    history.lost(Loss.byRemoval("s2", 1_000));
+    publish(new Command.Gap("s2", 0, 122_000, 2_000), 2_000);
+    assertThat(broken()).containsExactly(Kind.MISSED);
+
+    publish(alert.withUnheard(List.of("s2")), 10_700);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
+  void judgesAListedWindowByTheVersionThatIsInForceBeforeItEnds() {
+    publish(alert, 10_700);
+    fault(Fault.Kind.SITE_CUT, "s2", 11_000, 40_000);
+    history.ruleDeleted("twice", 30_000);
+    history.pendingListed(
+        List.of(new PendingWindow("twice", "k", 60_000, 0.81, List.of("s2"))), 20_000, 20_100);
+    assertThat(broken()).isEmpty();
+
+    history.pendingListed(
+        List.of(new PendingWindow("twice", "k", 60_000, 0.9, List.of("s2"))), 21_000, 21_100);
+    assertThat(broken()).containsExactly(Kind.STATUS);
+  }
+
+  @Test
+  void aRuleNeedNotLagForOneKeyThatIsListedAsEvaluatingThroughout() {
+    throttleNewRule(100_000);
+    publish(alert, 90_000);
+    history.ruleLag("twice", false, 40_000);
+    PendingWindow listed = new PendingWindow("twice", "k", 10_000, 0, List.of(), true);
+    history.pendingListed(List.of(listed), 30_000, 30_100);
+    assertThat(broken()).isEmpty();
+
+    history.pendingListed(List.of(), 50_000, 50_100);
+    assertThat(broken()).containsExactly(Kind.STATUS);
   }
 
   private Alert alertOnTheSecondEvent(long endMs) {
