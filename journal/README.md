@@ -196,6 +196,10 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A key's status could leave out an event that was acknowledged a moment before](key-status-and-a-fast-site.md)
 - [A few matches that waited for a long replay showed nowhere](few-matches-in-a-long-replay.md)
 - [A rule whose WHERE was changed during a cut alerted a held window](marks-of-another-where.md)
+- [A site's accepted loss took another site's windows off the pending list](pending-in-a-reopened-lane.md)
+- [Events that a coordinator had no room for held no window](events-without-room.md)
+- [A site that answered a long lookup at once was named](long-lookup-named-its-site.md)
+- [A rule said `live` while the matches of a long replay waited](late-replay-said-live.md)
 
 **Crashes and hangs**
 - [A second start of a running coordinator deleted its alert store](second-start-of-a-node.md)

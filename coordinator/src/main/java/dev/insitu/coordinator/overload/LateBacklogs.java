@@ -75,7 +75,10 @@ public final class LateBacklogs {
         long sinceMs = delayMs > Timeouts.ALERT_DEADLINE_MS ? nowMs - delayMs : Time.MAX_TIME;
         // Once a match of a replay is late, any key that is left of it may be another.
         boolean replays = shards.isReplaying() || own.longest().cause() == Wait.Cause.OVERDUE_KEYS;
-        int several = replays && !isCatchingUp(backMs, nowMs - Timeouts.ALERT_DEADLINE_MS) ? 1 : OwedWork.SEVERAL_KEYS;
+        int several =
+            replays && !isCatchingUp(backMs, nowMs - Timeouts.ALERT_DEADLINE_MS)
+                ? 1
+                : OwedWork.SEVERAL_KEYS;
         if (own.lateKeys() >= several && !isCatchingUp(backMs, nowMs)) {
           sinceMs =
               Math.min(sinceMs, nowMs - Math.max(own.longest().ms(), Timeouts.ALERT_DEADLINE_MS));

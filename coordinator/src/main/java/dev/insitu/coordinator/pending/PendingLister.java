@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.pending;
 
-import java.util.HashSet;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.shard.BackgroundWork;
@@ -19,6 +18,7 @@ import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -315,7 +315,10 @@ public final class PendingLister {
     EvaluationContext context = lane.context();
     List<SiteId> absent =
         context.unheard().stream()
-            .filter(site -> context.lacksReports(site, window.key()) || context.allowances().isUnchecked(rule, site))
+            .filter(
+                site ->
+                    context.lacksReports(site, window.key())
+                        || context.allowances().isUnchecked(rule, site))
             .toList();
     if (absent.isEmpty() || window.endMs() < context.horizonMs()) {
       return false;

@@ -1,16 +1,16 @@
 package dev.insitu.coordinator.sent;
 
-import dev.insitu.protocol.message.SentCommands.Mark;
-import java.util.Objects;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.SentCommands.Mark;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;

@@ -1,16 +1,15 @@
 package dev.insitu.coordinator.sent;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.clock.Time;
-import java.util.Comparator;
-import dev.insitu.coordinator.state.Span;
 import dev.insitu.coordinator.catalog.StatementCheck;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Block;
@@ -21,6 +20,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -119,7 +119,8 @@ public final class UnreadEvents {
     if (backlog.marked != null && backlog.marked.contains(new Span(timeMs, timeMs))) {
       return null;
     }
-    Lane longest = keyings.keySet().stream().max(Comparator.comparingLong(Lane::withinMs)).orElse(null);
+    Lane longest =
+        keyings.keySet().stream().max(Comparator.comparingLong(Lane::withinMs)).orElse(null);
     if (longest == null
         || !SentRecorder.mayCount(timeMs, longest, nowMs)
         || !environment.alertLog().catalog().level().allows(FeatureLevel.V13)) {

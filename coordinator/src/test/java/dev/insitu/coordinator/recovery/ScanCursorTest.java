@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.recovery;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.ingress.SiteStream;
@@ -16,6 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ScanCursorTest {
   private final SiteStream stream = new SiteStream(new SiteId(0, "s0"));

@@ -1,19 +1,19 @@
 package dev.insitu.lab.history;
 
-import dev.insitu.protocol.clock.Time;
-import dev.insitu.lab.history.History.PendingPage;
-import dev.insitu.protocol.message.PendingWindow.Cursor;
-import dev.insitu.protocol.message.PendingWindow;
-import java.util.Objects;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.insitu.lab.history.Evidence.Seen;
 import dev.insitu.lab.history.History.KeyAnswer;
 import dev.insitu.lab.history.History.LagAnswer;
+import dev.insitu.lab.history.History.PendingPage;
 import dev.insitu.lab.history.History.Saved;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.PendingWindow.Cursor;
 import dev.insitu.rules.Event;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 
 /** A rule whose alerts are far behind says so, and calls no key clear that has a match. */
 final class LagStatusCheck {
@@ -99,7 +99,8 @@ final class LagStatusCheck {
                 page ->
                     page.windows().stream()
                         .filter(PendingWindow::evaluating)
-                        .anyMatch(it -> it.rule().equals(last.rule()) && it.key().equals(last.key())));
+                        .anyMatch(
+                            it -> it.rule().equals(last.rule()) && it.key().equals(last.key())));
   }
 
   /**

@@ -1,9 +1,9 @@
 package dev.insitu.lab.history;
 
-import dev.insitu.protocol.clock.Time;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.AlertCommands.Alert;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
 import dev.insitu.protocol.message.Command;

@@ -1,11 +1,10 @@
 package dev.insitu.lab.promises.exactness;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.simulator.Ordeal;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -13,6 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 6% have a late

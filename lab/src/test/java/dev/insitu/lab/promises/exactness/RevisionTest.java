@@ -1,7 +1,5 @@
 package dev.insitu.lab.promises.exactness;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.insitu.testing.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -15,6 +13,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.protocol.proto.SavedRecords;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -22,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alert leaves out s0 and counts s1, and s1 is cut off before s0 returns. */
 class RevisionTest {

@@ -1,16 +1,16 @@
 package dev.insitu.lab.promises.pending;
 
-import dev.insitu.coordinator.shard.PieceLimits;
-import dev.insitu.lab.simulator.Machine;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
+import dev.insitu.lab.simulator.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 

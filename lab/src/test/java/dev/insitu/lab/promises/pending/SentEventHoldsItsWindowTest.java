@@ -1,6 +1,5 @@
 package dev.insitu.lab.promises.pending;
 
-import dev.insitu.protocol.message.PendingWindow;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.shard.ShardStats;
@@ -14,6 +13,7 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
