@@ -15,8 +15,10 @@ import dev.insitu.protocol.proto.DeployedTokens;
 import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenFact;
 import java.util.Collection;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * The tokens that were added or revoked. The log confirms a fact, and every node then keeps a copy.
@@ -24,6 +26,9 @@ import java.util.Optional;
 public final class TokenFacts implements StateHandler, ChangeGuard {
   /** Every node keeps each token for good, so that a revoked one can't return. */
   public static final int MOST_TOKENS = 10_000;
+
+  private static final SignedTokenFact SHARED =
+      SignedTokenFact.newBuilder().setSignature("-").build();
 
   private final StateMap<SignedTokenFact> facts;
   private final StateMap<DeployedTokens> deployed;
@@ -48,10 +53,24 @@ public final class TokenFacts implements StateHandler, ChangeGuard {
 
   private void add(Batch batch, SignedTokenFact signed) {
     TokenFact fact = read(signed);
-    String id = idOf(fact.getDigest(), fact.getRevoked());
-    if (facts.get(id) == null) {
-      facts.put(batch, id, signed);
+    List<String> unknown =
+        digestsIn(fact).stream()
+            .map(it -> idOf(it, fact.getRevoked()))
+            .filter(id -> facts.get(id) == null)
+            .toList();
+    // One row has the fact, and the others only say that there is one.
+    for (int place = 0; place < unknown.size(); place++) {
+      facts.put(batch, unknown.get(place), place == 0 ? signed : SHARED);
     }
+  }
+
+  /** Those of all the tokens that a fact is about, in hexadecimal digits. */
+  public static List<String> digestsIn(TokenFact fact) {
+    return Stream.concat(
+            Stream.of(fact.getDigest()),
+            fact.getFurtherDigestsList().stream()
+                .map(it -> HexFormat.of().formatHex(it.toByteArray())))
+        .toList();
   }
 
   @Override
@@ -61,7 +80,8 @@ public final class TokenFacts implements StateHandler, ChangeGuard {
     if (!change.getRevokes()) {
       return obstacleToAdding(read(change.getFacts(0)), change.getUnlogged());
     }
-    List<String> ending = change.getFactsList().stream().map(it -> read(it).getDigest()).toList();
+    List<String> ending =
+        change.getFactsList().stream().flatMap(it -> digestsIn(read(it)).stream()).toList();
     boolean leavesOne =
         change.getAdministratorsList().stream()
             .anyMatch(digest -> !ending.contains(digest) && !isRevoked(digest));
@@ -114,9 +134,9 @@ public final class TokenFacts implements StateHandler, ChangeGuard {
     return Protos.parse(TokenFact.parser(), signed.getFact().toByteArray());
   }
 
-  /** A live view. */
+  /** Any thread may ask. */
   public Collection<SignedTokenFact> all() {
-    return facts.values();
+    return facts.values().stream().filter(signed -> !signed.getFact().isEmpty()).toList();
   }
 
   /** What each coordinator has last told of its deployment file. */

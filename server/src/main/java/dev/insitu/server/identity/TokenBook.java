@@ -1,12 +1,14 @@
 package dev.insitu.server.identity;
 
 import com.google.protobuf.ByteString;
+import dev.insitu.coordinator.audit.TokenFacts;
 import dev.insitu.host.config.Digests;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenFact;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -47,6 +49,19 @@ final class TokenBook {
     return ByteBuffer.wrap(Digests.sha256(signed.getFact().toByteArray())).getLong();
   }
 
+  /** The fewest facts that revoke these tokens, if each has at most so many. */
+  static List<TokenFact.Builder> revocationsOf(List<String> digests, int mostInOne) {
+    List<TokenFact.Builder> facts = new ArrayList<>();
+    for (int place = 0; place < digests.size(); place++) {
+      if (place % mostInOne == 0) {
+        facts.add(TokenFact.newBuilder().setDigest(digests.get(place)).setRevoked(true));
+      } else {
+        facts.get(facts.size() - 1).addFurtherDigests(ByteString.fromHex(digests.get(place)));
+      }
+    }
+    return facts;
+  }
+
   /** What a coordinator signs. */
   static byte[] contentOf(ByteString fact) {
     ByteWriter content = new ByteWriter();
@@ -68,11 +83,10 @@ final class TokenBook {
       TokenFact fact = read(signed);
       allRenewed.add(fact.getRenews());
       all.put(idOf(signed), signed);
-      (fact.getRevoked() ? allRevoked : allAdded)
-          .merge(
-              fact.getDigest(),
-              fact,
-              (one, other) -> one.getAtMs() <= other.getAtMs() ? one : other);
+      for (String digest : TokenFacts.digestsIn(fact)) {
+        (fact.getRevoked() ? allRevoked : allAdded)
+            .merge(digest, fact, (one, other) -> one.getAtMs() <= other.getAtMs() ? one : other);
+      }
     }
     return new TokenBook(all, allAdded, allRevoked, allRenewed);
   }

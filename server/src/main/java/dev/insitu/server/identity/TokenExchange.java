@@ -4,9 +4,11 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenSync;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,8 +32,13 @@ final class TokenExchange {
   /** After the first member has answered, a coordinator waits so long for the others. */
   static final long MEMBERS_GRACE_MS = 5_000;
 
-  /** About 10 kB, which is all that a report can find ahead of it on a line. */
+  /** An offer ends after so many bytes, about all that a report can find ahead of it on a line. */
+  private static final int BYTES_AN_OFFER = 8_000;
+
   static final int FACTS_AN_OFFER = 16;
+
+  /** So many fill one offer. */
+  static final int DIGESTS_A_FACT = 256;
 
   /** Far more than any book has. It bounds what a peer can make this node keep. */
   private static final int MOST_IDS = 50_000;
@@ -188,11 +195,18 @@ final class TokenExchange {
   }
 
   private List<SignedTokenFact> nextFor(Peer peer) {
-    return peer.holds.stream()
-        .flatMap(book::factsBut)
-        .filter(fact -> !peer.refused.contains(TokenBook.idOf(fact)))
-        .limit(FACTS_AN_OFFER)
-        .toList();
+    List<SignedTokenFact> next = new ArrayList<>();
+    Iterator<SignedTokenFact> lacking =
+        peer.holds.stream()
+            .flatMap(book::factsBut)
+            .filter(fact -> !peer.refused.contains(TokenBook.idOf(fact)))
+            .limit(FACTS_AN_OFFER)
+            .iterator();
+    for (int bytes = 0; bytes < BYTES_AN_OFFER && lacking.hasNext(); ) {
+      next.add(lacking.next());
+      bytes += next.get(next.size() - 1).getSerializedSize();
+    }
+    return next;
   }
 
   private void send(String to, TokenSync.Builder sync) {

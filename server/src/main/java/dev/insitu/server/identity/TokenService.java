@@ -178,10 +178,9 @@ public final class TokenService implements TokensApi {
                       .setName(name)
                       .setRevokes(true)
                       .addAllAdministrators(digestsOf(before, this::administers));
-              ending.forEach(
-                  digest ->
-                      change.addFacts(
-                          signed(TokenFact.newBuilder().setDigest(digest).setRevoked(true))));
+              boolean mayShare = state.catalog().level().allows(FeatureLevel.V13);
+              TokenBook.revocationsOf(ending, mayShare ? TokenExchange.DIGESTS_A_FACT : 1)
+                  .forEach(fact -> change.addFacts(signed(fact)));
               Act act =
                   new Act(
                       request.by(),

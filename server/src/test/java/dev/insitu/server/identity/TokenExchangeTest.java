@@ -152,6 +152,24 @@ class TokenExchangeTest {
   }
 
   @Test
+  void thousandsOfTokensAreRevokedEverywhereInAFewTrips() {
+    List<String> digests = IntStream.range(0, 2_000).mapToObj("%064x"::formatted).toList();
+    nodes
+        .get("c0")
+        .learn(
+            TokenBook.revocationsOf(digests, TokenExchange.DIGESTS_A_FACT).stream()
+                .map(it -> SignedTokenFact.newBuilder().setFact(it.build().toByteString()))
+                .map(it -> it.setSignature("signed").build())
+                .toList());
+
+    run(2_000);
+
+    for (TokenExchange node : nodes.values()) {
+      assertThat(digests).allMatch(digest -> node.book().revocationOf(digest).isPresent());
+    }
+  }
+
+  @Test
   void aDamagedLineOfTheFileCostsOnlyItsOwnFact(@TempDir Path folder) throws IOException {
     new TokenFile(folder).save(TokenBook.EMPTY.with(List.of(fact(1, "signed"), fact(2, "signed"))));
     assertThat(new TokenFile(folder).read().ids()).hasSize(2);
