@@ -63,5 +63,4 @@ The second had 8 GB for the sites' heap in place of 3, and the first loop mended
 ## What is left
 A site whose links' thread gets no time for 250 ms looks cut off, so the first seconds of an overload still name sites, and bring a burst of tries.
 
-One late site still holds up all alerts. If all its work is late, an alert can only wait or name it. If only its line is full, it could send the hashes of the keys in its unsent reports ahead.
-Owners would then need a watermark for each key. That is not built.
+One late site still holds up all alerts. If all its work is late, an alert can only wait or name it. If only its line is full, it [previews its reports](previews.md).

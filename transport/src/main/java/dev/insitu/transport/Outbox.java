@@ -1,5 +1,7 @@
 package dev.insitu.transport;
 
+import dev.insitu.rules.Value;
+import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.transport.LinkCounters.Count;
 import java.util.ArrayDeque;
@@ -27,6 +29,7 @@ public final class Outbox {
   private static final int BATCH_BYTES = 64 * 1024;
   private static final int MESSAGE_GUESS_BYTES = 32;
   private static final int RECORD_GUESS_BYTES = 10;
+  private static final int SHORT_TEXT_CHARS = 24;
 
   private record Waiting(Message message, long sinceMs) {}
 
@@ -108,14 +111,25 @@ public final class Outbox {
     if (message instanceof Message.Scan scan) {
       return MESSAGE_GUESS_BYTES + scan.listBytes();
     }
-    int records = 0;
-    if (message instanceof Message.Reports reports) {
-      records = reports.statements().size();
-    } else if (message instanceof Message.Restatements restated) {
-      records = restated.statements().size();
-    } else if (message instanceof Message.Requests requests) {
-      records = requests.requests().size();
+    if (message instanceof Message.Stretch stretch) {
+      return MESSAGE_GUESS_BYTES + stretch.statements().stream().mapToInt(Outbox::guessBytes).sum();
     }
+    int records = message instanceof Message.Requests requests ? requests.requests().size() : 0;
     return MESSAGE_GUESS_BYTES + records * RECORD_GUESS_BYTES;
+  }
+
+  /** Long texts count, or megabytes of them would get in before the link seems congested. */
+  private static int guessBytes(Statement statement) {
+    int bytes = RECORD_GUESS_BYTES;
+    if (statement instanceof Statement.Push push) {
+      for (Value value : push.values()) {
+        bytes += value instanceof Value.Text text ? excessOf(text.text()) : 0;
+      }
+    }
+    return bytes + (statement instanceof Statement.OfKey ofKey ? excessOf(ofKey.key()) : 0);
+  }
+
+  private static int excessOf(String text) {
+    return Math.max(0, text.length() - SHORT_TEXT_CHARS);
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -28,6 +29,7 @@ import org.jspecify.annotations.Nullable;
  * @param positions indexed by seat
  * @param asOfBeat the watermark: the last beat that every heard site has closed, or {@link
  *     #NOT_YET}
+ * @param previewedBeat the same for the keys that no site's {@link Previews} mention
  * @param unheard the lane's sites that verdicts leave out
  * @param recovering the shards that have missed reports of a heard site
  */
@@ -39,6 +41,7 @@ public record EvaluationContext(
     Allowances allowances,
     List<SitePosition> positions,
     long asOfBeat,
+    long previewedBeat,
     Set<SiteId> unheard,
     long recovering) {
   /** Some heard site has yet to open the rule, or to say what this shard has missed. */
@@ -52,12 +55,14 @@ public record EvaluationContext(
       Allowances allowances,
       List<SitePosition> positions) {
     long asOfBeat = topology.beatOf(nowMs + Time.EARLIEST_MS);
+    long previewedBeat = asOfBeat;
     long recovering = Shards.NONE;
     Set<SiteId> unheard = new LinkedHashSet<>();
     for (SiteId site : covered) {
       SitePosition position = positions.get(site.seat());
       if (position.heard()) {
         asOfBeat = Math.min(asOfBeat, position.closedBeat());
+        previewedBeat = Math.min(previewedBeat, position.previewedBeat());
         recovering |= position.recovering();
       } else {
         unheard.add(site);
@@ -71,6 +76,7 @@ public record EvaluationContext(
         allowances,
         positions,
         asOfBeat,
+        previewedBeat,
         unheard,
         recovering);
   }
@@ -83,6 +89,22 @@ public record EvaluationContext(
   public EvaluationContext forRule(LaneRule rule) {
     long beat = isOpening(rule) ? NOT_YET : allowances.laggingBeat(rule, unheard);
     return beat < asOfBeat ? asOf(beat, unheard) : this;
+  }
+
+  /**
+   * What one key's verdicts under a rule can rest on. They need not wait for reports that are known
+   * not to speak of it. But windows with SETTLE fall due by the watermark of all keys.
+   */
+  public EvaluationContext forKey(LaneRule rule, String key) {
+    if (previewedBeat == asOfBeat || rule.rule().settles()) {
+      return forRule(rule);
+    }
+    int slot = Slots.of(key);
+    long beat = previewedBeat;
+    for (SiteId site : covered) {
+      beat = hears(site) ? Math.min(beat, positionOf(site).closedBeatOf(slot)) : beat;
+    }
+    return asOf(beat, unheard).forRule(rule);
   }
 
   /**
@@ -271,6 +293,6 @@ public record EvaluationContext(
 
   private EvaluationContext asOf(long beat, Set<SiteId> without) {
     return new EvaluationContext(
-        nowMs, beatMs, lane, covered, allowances, positions, beat, without, recovering);
+        nowMs, beatMs, lane, covered, allowances, positions, beat, beat, without, recovering);
   }
 }

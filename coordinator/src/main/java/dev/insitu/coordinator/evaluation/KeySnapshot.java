@@ -46,7 +46,7 @@ public record KeySnapshot(
     return new KeySnapshot(
         state.key,
         rule,
-        context.forRule(rule),
+        context.forKey(rule, state.key),
         events,
         ownCeilings(state, rule, span, context),
         List.of(),

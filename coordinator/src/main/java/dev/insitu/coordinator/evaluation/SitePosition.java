@@ -11,6 +11,7 @@ import dev.insitu.protocol.cluster.Shards;
  * @param changedMs when it last became heard or unheard
  * @param reconnectedMs when it last had a new leader or path. Requests from before may be lost.
  * @param busyMs when it last sent something in bulk
+ * @param previews of the reports that come next
  */
 public record SitePosition(
     boolean heard,
@@ -19,4 +20,27 @@ public record SitePosition(
     long loading,
     long changedMs,
     long reconnectedMs,
-    long busyMs) {}
+    long busyMs,
+    Previews previews) {
+  /** Without previews. */
+  public SitePosition(
+      boolean heard,
+      long closedBeat,
+      long recovering,
+      long loading,
+      long changedMs,
+      long reconnectedMs,
+      long busyMs) {
+    this(heard, closedBeat, recovering, loading, changedMs, reconnectedMs, busyMs, Previews.NONE);
+  }
+
+  /** The last beat that counts as closed for the keys that no preview mentions. */
+  public long previewedBeat() {
+    return Math.max(closedBeat, previews.lastBeat());
+  }
+
+  /** The last beat that counts as closed for the keys in this slot. */
+  long closedBeatOf(int slot) {
+    return Math.max(closedBeat, previews.lastBeatWithout(slot));
+  }
+}

@@ -317,6 +317,10 @@ final class SiteSubscription implements ListSender.Line {
     }
   }
 
+  boolean isLeader(String member) {
+    return leader.equals(member);
+  }
+
   boolean hasLeader() {
     return !leader.isEmpty();
   }

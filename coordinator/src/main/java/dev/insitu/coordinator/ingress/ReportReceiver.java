@@ -1,5 +1,10 @@
 package dev.insitu.coordinator.ingress;
 
+import java.util.ArrayList;
+import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.proto.ReportPreview;
+import dev.insitu.protocol.message.Preview;
+import dev.insitu.coordinator.evaluation.Previews;
 import dev.insitu.coordinator.catalog.FilterPlanner;
 import dev.insitu.coordinator.catalog.StatementCheck;
 import dev.insitu.coordinator.gaps.GapTracker;
@@ -112,6 +117,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
       stream.busyMs = Math.max(stream.busyMs, nowMs);
     } else if (share instanceof Message.OutOfCredit) {
       frontiers.onOutOfCredit(stream, nowMs);
+    } else if (share instanceof Message.Envelope envelope && envelope.body().hasReportPreview()) {
+      take(stream, envelope.body().getReportPreview());
     } else if (share instanceof Reports reports && reports.isOutOfTurn()) {
       logUnread(site, reports);
     } else if (share instanceof Stretch stretch) {
@@ -155,6 +162,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
       stream.isRefused = false;
       stream.cursor = Message.Subscribe.LATEST;
       stream.closedBeat = Scan.EVERYTHING;
+      stream.previews = Previews.NONE;
     }
   }
 
@@ -248,8 +256,33 @@ public final class ReportReceiver implements SiteGateway.Owner {
     return true;
   }
 
-  private void take(SiteStream stream, Reports reports) {
+  /** A limit may pass the reports before it if they have nothing else on its key. */
+  private void take(SiteStream stream, ReportPreview sent) {
+    if (!stream.hasStarted()
+        || sent.getFirst() < stream.cursor
+        || !dispatcher.canRead(sent.getCatalog())) {
+      return;
+    }
+    Preview preview = Preview.of(sent);
+    Previews run = stream.previews.from(stream.cursor).and(preview);
+    stream.previews = run;
+    dispatcher.onReports();
+    if (run.beginBy(stream.cursor) && run.endWith(preview)) {
+      List<Statement> limits = new ArrayList<>();
+      for (Statement.Limit limit : Preview.limitsOf(sent)) {
+        if (Shards.contains(dispatcher.owned(), Shards.of(limit.key()))
+            && !run.mention(Slots.of(limit.key()))) {
+          limits.add(limit);
+        }
+      }
+      if (areSound(stream, limits)
+          && dispatcher.quota().admitsAhead(stream.site, limits)) {
+        dispatch(stream.site, limits, stream.closedBeat, ShardBatch.Kind.ANSWERS);
+      }
+    }
+  }
 
+  private void take(SiteStream stream, Reports reports) {
     if (reports.greeting()) {
       onReconnected(stream.site);
     }
@@ -291,6 +324,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
             ? Math.max(stream.closedBeat, reports.closedBeat())
             : reports.closedBeat();
     stream.cursor = reports.next();
+    stream.previews = stream.previews.from(stream.cursor);
     dispatcher.onReports();
     // After a long pause, old reports are still queued, and the log has yet to show them settled.
     // Only an owner judges their age. A new one is told by its first scan what is unsettled.

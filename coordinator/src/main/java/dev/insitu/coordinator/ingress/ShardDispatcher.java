@@ -88,6 +88,7 @@ public final class ShardDispatcher {
   private boolean behind;
 
   private long watermark;
+  private long previewedWatermark;
   private long beat;
   private long polledMs;
   private long acquiredMs = Time.MIN_TIME;
@@ -290,11 +291,13 @@ public final class ShardDispatcher {
           && !behind) {
         return;
       }
-      if (closed != watermark || nowBeat != beat) {
+      long previewed = sites.previewedWatermark(nowBeat);
+      if (closed != watermark || previewed != previewedWatermark || nowBeat != beat) {
         onMoved();
         noteUnrevised();
       }
       watermark = closed;
+      previewedWatermark = previewed;
       beat = nowBeat;
       newReports = false;
     }

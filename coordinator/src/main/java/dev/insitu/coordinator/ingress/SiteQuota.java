@@ -172,6 +172,11 @@ public final class SiteQuota {
     return admitted;
   }
 
+  /** The limits of a preview need no credit, since their reports may be waiting for that. */
+  boolean admitsAhead(SiteId site, List<Statement> limits) {
+    return hasRoomOnDisk(site) && bytesOf(limits) <= freeBytes(HEAP_FOR_REPORTS + MARGIN);
+  }
+
   /** A teammate may have renewed the site's credit once more before it hears that room is short. */
   double mostOverdraftBytes() {
     return 2 * CREDIT_OF_A_SITE * budgetBytes + LARGEST_REPORT_BYTES;

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.ingress;
 
+import dev.insitu.coordinator.evaluation.Previews;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.recovery.LinePace;
@@ -56,6 +57,7 @@ public final class SiteStream {
   public long cursor = Message.Subscribe.LATEST;
 
   public long closedBeat = Scan.EVERYTHING;
+  Previews previews = Previews.NONE;
   public boolean heard = true;
   public long changedMs = Time.MIN_TIME;
 
@@ -132,6 +134,7 @@ public final class SiteStream {
 
   SitePosition position() {
     return new SitePosition(
-        heard, closedBeat, recent.shards(), loading(), changedMs, reconnectedMs, busyMs);
+        heard, closedBeat, recent.shards(), loading(), changedMs, reconnectedMs, busyMs,
+        previews.beginBy(cursor) ? previews : Previews.NONE);
   }
 }

@@ -46,6 +46,16 @@ public final class SiteStreams {
     return beat;
   }
 
+  /** The same for the keys that no preview mentions. */
+  long previewedWatermark(long beat) {
+    for (SiteStream stream : all) {
+      if (stream.heard && stream.closedBeat < beat) {
+        beat = Math.min(beat, stream.position().previewedBeat());
+      }
+    }
+    return beat;
+  }
+
   /** The shards for which some heard site has yet to restate all its keys. */
   public long loading() {
     return ofHeard(SiteStream::loading);

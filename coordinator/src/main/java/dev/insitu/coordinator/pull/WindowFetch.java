@@ -165,6 +165,11 @@ public final class WindowFetch {
     return lane.context().forRule(member);
   }
 
+  /** The same for a client, who need not wait for reports that do not speak of the key. */
+  public EvaluationContext contextOfKey() {
+    return lane.context().forKey(member, key);
+  }
+
   public void recall(Map<SiteId, List<PushedEvent>> eventsBySite) {
     recalled = eventsBySite;
   }
@@ -261,19 +266,6 @@ public final class WindowFetch {
   /** Whether the finding waits for a costly evaluation, or for a flood of events. */
   public boolean isEvaluating() {
     return background != null || !holdersOfFlood().isEmpty();
-  }
-
-  /** Whether a site of the key is seconds behind with its beats, and is filling its line. */
-  public boolean isBehindAFullLine() {
-    EvaluationContext context = lane.context();
-    long dueMs = context.nowMs() - Timeouts.ALERT_DEADLINE_MS;
-    return lane.peek(key).parties().stream()
-        .filter(party -> context.hears(party.site))
-        .map(party -> context.positionOf(party.site))
-        .anyMatch(
-            site ->
-                site.busyMs() > dueMs
-                    && site.closedBeat() <= Math.floorDiv(dueMs, context.beatMs()));
   }
 
   private List<SiteId> holdersOfFlood() {

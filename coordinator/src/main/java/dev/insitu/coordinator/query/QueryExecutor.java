@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.query;
 
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pending.ListedWindows;
@@ -26,6 +27,12 @@ import java.util.stream.Stream;
 public final class QueryExecutor {
 
   private static final int STEPS_PER_READ = 2;
+
+  /**
+   * A status that is not known when an alert would be due is {@code evaluating}, whatever it waits
+   * for. Its window ends a little after the question.
+   */
+  private static final long MOST_WAIT_MS = Timeouts.ALERT_DEADLINE_MS - Time.CLOCK_TOLERANCE_MS;
 
   private static final class KeyQuestion {
 
@@ -139,10 +146,10 @@ public final class QueryExecutor {
 
   /** The first look starts the pull. Another is of no use until the sites have closed that time. */
   private void advance(KeyQuestion question) {
-    EvaluationContext context = question.window.context();
+    EvaluationContext context = question.window.contextOfKey();
     long waitedMs = context.nowMs() - question.askedMs;
     if ((context.lags(question.window.member) && waitedMs > Timeouts.ALERT_DEADLINE_MS / 2)
-        || (waitedMs > Timeouts.ALERT_DEADLINE_MS && question.window.isBehindAFullLine())) {
+        || (waitedMs > MOST_WAIT_MS && context.hasWatermark())) {
       question.answer.complete(evaluating(question, context));
       return;
     }

@@ -174,6 +174,13 @@ public final class Obligations {
         for (Obligation next; (next = rows.byBeat.firstUpTo(beat)) != null; ) {
           wake.accept(next);
         }
+        if (context.previewedBeat() > context.asOfBeat() && context.keepsUp(rule)) {
+          rows.byBeat
+              .upTo(context.previewedBeat())
+              .filter(owed -> owed.wakeBeat <= context.forKey(rule, owed.key.state.key).asOfBeat())
+              .toList()
+              .forEach(wake);
+        }
       }
       if (rows.of(Blocker.BACKLOG).size() > 0 && context.keepsUp(rule) && !rule.isPreparing()) {
         rows.of(Blocker.BACKLOG).all().toList().forEach(wake);

@@ -172,7 +172,7 @@ public final class Shard {
   public CompletableFuture<KeyStatus> keyStatus(String rule, String key, long askedMs) {
     CompletableFuture<KeyStatus> answer = new CompletableFuture<>();
     whileOwned(owned -> owned.queries().ask(rule, key, askedMs, answer));
-    return onceLogged(answer, status -> List.of(key));
+    return onceLogged(answer, status -> status.evaluating() ? List.of() : List.of(key));
   }
 
   /** The shard's first pending windows after a cursor; of one key, unless that is empty. */

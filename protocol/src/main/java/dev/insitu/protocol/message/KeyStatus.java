@@ -6,7 +6,7 @@ import java.util.List;
  * The verdict on the last window of one key.
  *
  * @param endMs when the window ends, in cluster time. That is when its owner got the question.
- * @param evaluating whether it is pending because the key is too costly to evaluate in time
+ * @param evaluating whether it is pending because the key could not be evaluated in time
  */
 public record KeyStatus(
     Verdict verdict, long endMs, double probability, List<String> unheard, boolean evaluating) {

@@ -52,6 +52,7 @@ final class Feed {
    */
   private final TreeSet<Long> ends = new TreeSet<>();
 
+  private final Previewer previewer;
   private final CreditBalance credit = new CreditBalance();
   private long outOfCreditMs = Time.MIN_TIME;
   private long next;
@@ -92,6 +93,7 @@ final class Feed {
     this.send = send;
     this.congested = congested;
     this.restater = new Restater(state);
+    this.previewer = new Previewer(state);
   }
 
   /**
@@ -132,6 +134,7 @@ final class Feed {
     awaitsChoice &= !isDirect;
     if ((report == doubted || isSpare) && state.backlog().reaches(report)) {
       credit.onRewound();
+      previewer.reset();
       next = report;
       doubted = -1;
     }
@@ -185,6 +188,7 @@ final class Feed {
     doubted = -1;
     owesGreeting = false;
     credit.onRewound();
+    previewer.reset();
     next = report;
     greeted = false;
   }
@@ -197,8 +201,22 @@ final class Feed {
             >= BACKLOG_MS;
   }
 
-  /** Sends what is due, for as long as the link takes it and the credit lasts. */
+  /** Sends what is due, and a preview of what must wait. */
   void pump(long nowMs) {
+    sendDue(nowMs);
+    if (!hasDueReports()) {
+      previewer.reset();
+    } else if (greeted && !isSpare && (previewer.hasBegun() || !isInBacklog(next))) {
+      // No verdict waits for the backlog of an outage, so that needs none.
+      Message.Envelope preview = previewer.poll(next);
+      if (preview != null) {
+        send(preview, preview.body().getSerializedSize());
+      }
+    }
+  }
+
+  /** It goes on for as long as the link takes it and the credit lasts. */
+  private void sendDue(long nowMs) {
     window.poll(nowMs);
     // Without credit the direct path may not greet, and a detour must not win for that.
     if (owesGreeting && (!isSpare || canAfford(0)) && !congested.getAsBoolean()) {
@@ -219,12 +237,13 @@ final class Feed {
       // A restatement shows the state after the latest report, so it must not pass any.
       if (isBehind()) {
         Message.Reports reports = nextStretch();
-        int bytes = send(reports, reports.statements());
+        int bytes = Notes.guessBytes(reports.statements());
+        send(reports, bytes);
         window.onSent(bytes);
         restatersTurn |= bytes >= LineBytes.LARGE;
       } else {
         Message.Restatements restated = restater.next(beat);
-        send(restated, restated.statements());
+        send(restated, Notes.guessBytes(restated.statements()));
         restatersTurn = false;
       }
     }
@@ -235,14 +254,11 @@ final class Feed {
     return restatersTurn && restater.hasUrgent();
   }
 
-  /** Returns about how many bytes the message takes. */
-  private int send(Message message, List<Statement> statements) {
-    int bytes = Notes.guessBytes(statements);
+  private void send(Message message, int bytes) {
     if (bytes >= LineBytes.LARGE) {
       send.accept(new Message.Announcement(bytes));
     }
     send.accept(message);
-    return bytes;
   }
 
   /** The small steps of a catch-up are gathered, as each message has its headers. */

@@ -155,9 +155,6 @@ class LateAlertsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No verdict is given until every heard site has closed its beat.",
-      withExceptions = AssertionError.class)
   void aBurstOfLongValuesDelaysNoMatchElsewhere() {
     stage.save("s0", longKeys(0, 450), 0.9, nowMs());
     stage.call("s1", 2, 0.9);
