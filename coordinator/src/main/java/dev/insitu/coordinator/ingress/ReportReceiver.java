@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.ingress;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import java.util.ArrayList;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.proto.ReportPreview;
@@ -64,6 +65,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   private final Frontiers frontiers;
   private long nowMs;
+
+  /** When a batch last waited long for its shard, while some site was unheard. */
+  private long delayedMs = Time.MIN_TIME;
 
   public ReportReceiver(
       Topology topology,
@@ -178,12 +182,16 @@ public final class ReportReceiver implements SiteGateway.Owner {
   /** Takes in what was waiting for the log, and has credit withheld from sites without room. */
   public void poll(BiConsumer<SiteId, Message> toGateway) {
     dispatcher.unread().poll();
+    if (!streams.unheard().isEmpty() && dispatcher.mailboxDelayMs(nowMs) > Timeouts.ROUND_TRIP_MS) {
+      delayedMs = nowMs;
+    }
     withoutRoom
         .keySet()
         .removeIf(
             stream ->
                 dispatcher.quota().hasRoomFor(stream, nowMs)
-                    && !dispatcher.unread().isBehind(stream.site));
+                    && !dispatcher.unread().isBehind(stream.site)
+                    && !holdsUpShards(stream));
     for (Map.Entry<SiteStream, Long> told : withoutRoom.entrySet()) {
       if (Math.abs(nowMs - told.getValue()) >= Message.OutOfCredit.EVERY_MS && hasCredits()) {
         told.setValue(nowMs);
@@ -194,6 +202,16 @@ public final class ReportReceiver implements SiteGateway.Owner {
       List.copyOf(busy).forEach(this::drain);
       busy.removeIf(stream -> stream.early.isEmpty());
     }
+  }
+
+  /**
+   * No live statement can pass a backlog in the shards' mailboxes. So while those are slow, a site
+   * that fills them with one gets further credit only when they have applied what it has sent.
+   */
+  private boolean holdsUpShards(SiteStream stream) {
+    return !stream.heard
+        && Math.abs(nowMs - delayedMs) < Timeouts.ALERT_DEADLINE_MS
+        && dispatcher.quota().fillsMailboxes(stream.site);
   }
 
   private static long bytesToKeep(Stretch share) {

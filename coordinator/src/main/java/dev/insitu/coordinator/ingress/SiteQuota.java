@@ -177,6 +177,11 @@ public final class SiteQuota {
     return hasRoomOnDisk(site) && bytesOf(limits) <= freeBytes(HEAP_FOR_REPORTS + MARGIN);
   }
 
+  /** Whether most of what the shards have yet to apply is this site's. */
+  boolean fillsMailboxes(SiteId site) {
+    return 2 * unappliedBytes.get(site.seat()) > allUnappliedBytes.get();
+  }
+
   /** A teammate may have renewed the site's credit once more before it hears that room is short. */
   double mostOverdraftBytes() {
     return 2 * CREDIT_OF_A_SITE * budgetBytes + LARGEST_REPORT_BYTES;

@@ -2,6 +2,7 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.testing.KnownBug;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.lab.promises.Stage;
@@ -105,7 +106,7 @@ class BrokenLinkTest {
   @Test
   @ExpectedToFail(
       value = "A link that only brings nothing is noticed after 1.2 s.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void norIsOneThatWasAboutToBeCommitted() {
     start("3 3 3");
     while (!world.alertLog.leader().name.startsWith("c1")) {
@@ -121,7 +122,7 @@ class BrokenLinkTest {
     pass(SETTLED_MS);
 
     requireAllAlerts();
-    assertThat(inTime).isEqualTo(KEYS);
+    KnownBug.breaks(() -> assertThat(inTime).isEqualTo(KEYS));
   }
 
   /** The other locations' heartbeats go to the dead lead, until the next member has spoken up. */

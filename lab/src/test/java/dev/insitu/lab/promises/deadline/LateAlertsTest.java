@@ -2,6 +2,7 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.testing.KnownBug;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.promises.Stage;
@@ -102,7 +103,7 @@ class LateAlertsTest {
   @Test
   @ExpectedToFail(
       value = "The delays of faults that overlap add up.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void noAlertIsLateWhenFaultsStrikeTogether() {
     List<Integer> lateAtMs = new ArrayList<>();
     for (int apartMs = 400; apartMs <= 600; apartMs += 10) {
@@ -126,13 +127,13 @@ class LateAlertsTest {
       }
     }
 
-    assertThat(lateAtMs).as("how far apart the faults were").isEmpty();
+    KnownBug.breaks(() -> assertThat(lateAtMs).as("how far apart the faults were").isEmpty());
   }
 
   @Test
   @ExpectedToFail(
       value = "One key's windows are worked off in turn.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aBusyKeysHeldWindowsComeWithinFiveSecondsOfTheReturn() {
     assertOnTime(new Ordeal(1_008_000_500, true, null).run().verdict().violations());
   }
@@ -140,7 +141,7 @@ class LateAlertsTest {
   @Test
   @ExpectedToFail(
       value = "A site's reports are read in order, so a match waits for all that came before it.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void aMatchBehindABacklogOfLongValuesComesWithinFiveSecondsOfTheReturn() {
     stage.cut("s0");
     for (int second = 0; second < 40; second++) {
@@ -165,7 +166,7 @@ class LateAlertsTest {
   @Test
   @ExpectedToFail(
       value = "Each tiny page of a replay takes a round trip. No real coordinator has such limits.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void coordinatorsThatWorkInTinyPiecesCatchUpWithinFiveSeconds() {
     PieceLimits tiny = new PieceLimits(1, 8, 1, 256);
     Stage cramped = new Stage(Stage.RULES, 1, world -> world.pieceLimits = tiny);
@@ -195,7 +196,7 @@ class LateAlertsTest {
   @Tag("slow")
   @ExpectedToFail(
       value = "A site's last report had an event without the columns that rule it out.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void theOrdealIsOnTimeWhileASiteFlapsAndACoordinatorIsPaused() {
     assertOnTime(new Ordeal(970_000_007_709L, false, null).run().verdict().violations());
   }
@@ -204,7 +205,7 @@ class LateAlertsTest {
   @Tag("slow")
   @ExpectedToFail(
       value = "It is late only under its tiny limits, which no real coordinator has.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void theOrdealIsOnTimeInTinyPiecesWhileFaultsOverlap() {
     assertOnTime(new Ordeal(970_000_007_703L, false, null).run().verdict().violations());
   }
@@ -213,7 +214,7 @@ class LateAlertsTest {
   @Tag("slow")
   @ExpectedToFail(
       value = "It is late only under its tiny limits, which no real coordinator has.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void theOrdealIsOnTimeInTinyPiecesWhileFaultsBeginApart() {
     assertOnTime(new Ordeal(970_000_007_703L, true, null).run().verdict().violations());
   }
@@ -222,7 +223,7 @@ class LateAlertsTest {
   @Tag("slow")
   @ExpectedToFail(
       value = "It is late only under its tiny limits, which no real coordinator has.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void theOrdealIsOnTimeInTinyPiecesAfterACoordinatorIsAdded() {
     assertOnTime(new Ordeal(970_052_000_006L, true, null).run().verdict().violations());
   }
@@ -231,7 +232,7 @@ class LateAlertsTest {
   @Tag("slow")
   @ExpectedToFail(
       value = "It is late only under its tiny limits, which no real coordinator has.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void theOrdealIsOnTimeInTinyPiecesWhileACoordinatorIsRemoved() {
     assertOnTime(new Ordeal(970_052_000_007L, true, null).run().verdict().violations());
   }
@@ -244,7 +245,7 @@ class LateAlertsTest {
     if (stage.alerts().size() != matches) {
       throw new IllegalStateException("there are " + stage.alerts().size() + " alerts");
     }
-    assertThat(inTime).isEqualTo(matches);
+    KnownBug.breaks(() -> assertThat(inTime).isEqualTo(matches));
   }
 
   /** Each has about a thousand characters, which can't be compressed much. */
@@ -280,7 +281,7 @@ class LateAlertsTest {
     if (violations.stream().anyMatch(it -> it.kind() != Violation.Kind.LATE)) {
       throw new IllegalStateException("other promises are broken too: " + violations);
     }
-    assertThat(violations).isEmpty();
+    KnownBug.breaks(() -> assertThat(violations).isEmpty());
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.testing.KnownBug;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.message.Command;
@@ -26,19 +27,19 @@ class SlowSiteTest {
   private final Set<Message> held = Collections.newSetFromMap(new IdentityHashMap<>());
 
   @Test
-  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+  @ExpectedToFail(value = CAUSE, withExceptions = KnownBug.class)
   void aSiteThatIsALittleLateDelaysNoMatchElsewhere() {
     assertNoOtherMatchIsLate(1_400);
   }
 
   @Test
-  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+  @ExpectedToFail(value = CAUSE, withExceptions = KnownBug.class)
   void norDoesOneThatIsSecondsLate() {
     assertNoOtherMatchIsLate(2_500);
   }
 
   @Test
-  @ExpectedToFail(value = CAUSE, withExceptions = AssertionError.class)
+  @ExpectedToFail(value = CAUSE, withExceptions = KnownBug.class)
   void norDoesOneThatHasNearlyStalled() {
     assertNoOtherMatchIsLate(4_500);
   }
@@ -57,11 +58,12 @@ class SlowSiteTest {
     if (alerts.size() != 41 || !stage.active().coordinator().unreachable().isEmpty()) {
       throw new IllegalStateException("an alert is lost, or the site stays named");
     }
-    assertThat(
+    assertThat(alerts).allMatch(it -> Math.abs(it.probability() - 0.81) < 1e-9);
+    KnownBug.breaks(() -> assertThat(
             alerts.stream()
                 .filter(it -> it.key().startsWith("other"))
                 .map(it -> stage.servedMs(it) - it.endMs()))
-        .allMatch(tookMs -> tookMs <= 2_000);
+        .allMatch(tookMs -> tookMs <= 2_000));
   }
 
   @Test

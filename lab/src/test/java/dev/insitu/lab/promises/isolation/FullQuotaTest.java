@@ -9,14 +9,12 @@ import dev.insitu.lab.simulator.World;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
-import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog fills the sites' quota of the coordinators' heap, while s1 goes on having matches. */
 class FullQuotaTest {
@@ -103,9 +101,6 @@ class FullQuotaTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The workers are busy with the backlog's statements, which no site holds back.",
-      withExceptions = KnownBug.class)
   void aBacklogOnSlowProcessorsHoldsUpNoMatchAtAnotherSite() {
     saveBacklogForSlowProcessors();
     stage.heal("s0");
@@ -114,7 +109,7 @@ class FullQuotaTest {
 
     assertThat(alerts("other")).map(Command.Alert::key).containsExactlyInAnyOrderElementsOf(others);
     assertAlerted(KEYS);
-    KnownBug.breaks(this::assertOthersWereOnTime);
+    assertOthersWereOnTime();
   }
 
   @Test
