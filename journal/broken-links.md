@@ -69,10 +69,17 @@ Three ordeals with `--apart` were late, and 85 further ones showed more. Each ch
 | 40052000110 | | When a lead died, its mirrors took themselves for deposed for a few milliseconds, and dropped their shards. Real mirrors notice the loss of their voter too late for that. | A mirror waits twice as long. That seed is still 339 ms late, through a lookup of several pages. |
 | 40052000136 | | A deaf site reported only to a mirror that could not reach its lead, so its events held no window. | That mirror follows another voter. `SentEventHoldsItsWindowTest` has the case. |
 
-## What is left
-Before the last two changes, 5 of those 85 seeds had late alerts, of up to 2.5 s. One of them is mended.
+## Alerts take a detour to the log
+If only the way from the log's leader to the lead breaks, every other node sees nothing wrong, and the lead needs 1.2 s to give way. An alert that was about to be committed then took 2.5 s.
 
-- If only the way from the log's leader to the lead breaks, every other node sees nothing wrong, and the lead needs 1.2 s (40052000122, 40052000125).
-  Standbys could depose any lead that can't commit for a round trip. That would gain 250 ms, but a slow election would then cost the whole team its shards. We did not build it.
-  Or the lead could send its entries again by way of the third voter, once the leader has been silent for 750 ms. That needs a new call, and would repeat entries in every slow election. It is not built either.
-- A needless try shortly before delays a site leader's handover by 400 ms (40052000113).
+| option | why not, or why |
+| --- | --- |
+| Standbys depose any lead that can't commit for a round trip | It gains 250 ms, and a slow election would cost the whole team its shards. Not built. |
+| The log sends its entries again by way of the third voter | Not every command may be applied twice. Not built. |
+| **The owners send their alerts again, to the voters that still commit** (`AlertDetour`) | Chosen. The log refuses an alert that it has. |
+
+That begins when their own voter has not heard the leader for 750 ms. It needs feature level 13, and can send the alerts that are in flight at an election twice.
+`BrokenLinkTest.norIsOneThatWasAboutToBeCommitted` was expected to fail, and now passes, with seven more cases.
+
+## What is left
+A needless try shortly before delays a site leader's handover by 400 ms (40052000113).

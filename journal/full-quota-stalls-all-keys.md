@@ -33,12 +33,15 @@ The simulator can now make the quota small, so that a few thousand keys fill it.
   and is not held for that event. That was so before when a site was left out as stalled, but it now begins sooner. We saw it in the ordeal, with both builds changed to refuse reports at random.
 - Waiting reports can take an eighth of the budget beside the quota.
 
+## A backlog in the shards' mailboxes
+On slow processors, a returning site's 6,000 statements made matches elsewhere take up to 5.4 s, although the heap had room. Credit was renewed as soon as a report was read, so the whole backlog stood in the mailboxes, where nothing can pass it.
+
+While batches wait there for over 200 ms, an unheard site that has sent most of them now gets further credit only when they are applied (`ReportReceiver.holdsUpShards`). Its backlog then takes longer.
+`FullQuotaTest.aBacklogOnSlowProcessorsHoldsUpNoMatchAtAnotherSite` was expected to fail, and its slowest match now takes 1,993 ms. That is close, as a single report of a thousand statements takes those workers 0.7 s.
+
 ## What is left
-A heard site that had no outage can fill the quota all by itself. All verdicts then still wait, until there is room or it is left out as stalled.
-So they do if a backlog first fills the quota more than 5 s after the site's return.
-`FullQuotaTest.aSiteThatFillsTheHeapWithoutAnOutageHoldsUpNoMatchAtAnotherSite` has the first case, and is expected to fail.
-[Later fixes](two-backlogs-stall-a-small-heap.md) shortened the wait: in one simulated burst, the slowest match at a healthy site took 6 s instead of 17 s.
-We see no safe way to end it. A verdict must wait for what a heard site has yet to report, and leaving that site out at once would name a healthy site, and pass over events that should hold a window.
+A heard site that had no outage can fill the quota all by itself. Its reports then [wait for credit](credits.md), and other keys' verdicts go on for as long as its [previews](previews.md#what-is-left) do.
+After that they wait, until there is room or the site is left out as stalled. Leaving it out at once would name a healthy site, and pass over events that should hold a window.
 
 Before the review's change, we ran the tester's case again on real processes for 80 s, with 96 MB of heap and all twelve nodes on four cores. **It was no better:** 8 of 40 matches at the healthy site took over 2 s, and the slowest 5.7 s.
 That one and two others came while the returning site was unheard, so its dropped reports can't have held them up. The shards were seconds behind, but we did not trace the cause.

@@ -4,8 +4,11 @@
 
 **Cause.** A status waits until every site has closed the beat of the question, and is given up after 3 s. That beat was behind the phone's own events, on the line.
 
-**Fix.** After 2 s, the status is `pending` with the reason `evaluating`, if a site of that key is as far behind and is filling its line.
+**Fix.** Any status that is not known after 2 s is `pending` with the reason `evaluating`, unless its shard is being taken over. Other keys' statuses [do not wait for that line](previews.md).
 
-**Test.** `WideKeyStatusTest`.
+A first fix did that only if a site of the key was seen to fill its line, and the tester's case still got 503 in five runs on crowded cores. That answer was given up to 2.75 s into the 3 s,
+and then waited until the log had the key's megabytes of events, although it tells nothing of them. It now comes 250 ms sooner, and waits for no commit. We found both by reading.
 
-**What is left.** The tester's case still got 503 in all five runs on real processes, on crowded cores. Two [had a takeover](busy-coordinator-loses-its-role.md#what-is-left), and we have not traced the 503 itself. Keys that the site has not spoken of still get 503 meanwhile, just as [their alerts wait](starved-sites.md#what-is-left).
+**Test.** `WideKeyStatusTest`, `FullLineTest.onlyAPhoneThatHasCalledThereHasNoStatus`.
+
+**What is left.** On crowded cores, such a key can [cause a takeover](busy-coordinator-loses-its-role.md#what-is-left), during which its status can answer 503.

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.coordinator.log.AlertDetour;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.catalog.CatalogSigner;
 import dev.insitu.coordinator.catalog.RuleStatus;
@@ -62,6 +64,7 @@ public final class Coordinator {
   private final SiteListing listing;
   private final CatalogBootstrap bootstrap;
   private final QueryClient queryClient;
+  private final AlertDetour detour;
 
   private Pipeline pipeline;
   private SiteList siteList;
@@ -100,6 +103,7 @@ public final class Coordinator {
     listing = new SiteListing(siteList, alertLog, proposer);
     bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer, signer);
     queryClient = new QueryClient(this::send);
+    detour = new AlertDetour(proposer, network);
     view = liveness.view();
     pipeline = newPipeline(topology, view);
   }
@@ -254,6 +258,10 @@ public final class Coordinator {
       queryClient.receive(answer);
     } else if (isOfPeer && message instanceof Message.PendingAnswer answer) {
       queryClient.receive(answer);
+    } else if (isOfPeer
+        && message instanceof Message.Envelope envelope
+        && envelope.body().hasDetouredAlerts()) {
+      detour.receive(envelope.body().getDetouredAlerts(), nowMs);
     } else {
       pipeline.receive(from, message, nowMs);
     }
@@ -290,6 +298,9 @@ public final class Coordinator {
       bootstrap.poll(nowMs);
     }
     pipeline.flush(timeConfirmed, nowMs);
+    if (isActive() && alertLog.catalog().level().allows(FeatureLevel.V13)) {
+      detour.send(liveness.detoursToLog(), nowMs);
+    }
     ready = view.assignment().isServing() && (ready || pipeline.shards().isReady());
   }
 

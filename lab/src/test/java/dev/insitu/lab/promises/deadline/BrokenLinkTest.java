@@ -2,7 +2,6 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.testing.KnownBug;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.lab.promises.Stage;
@@ -38,7 +37,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Single links break, while every machine lives and some others still hear it. */
 class BrokenLinkTest {
@@ -54,6 +52,7 @@ class BrokenLinkTest {
   }
 
   private final Map<String, Command.Alert> alerts = new HashMap<>();
+  private final Map<String, Long> offsets = new HashMap<>();
   private final List<List<String>> cuts = new ArrayList<>();
   private final Set<String> everUnheard = new HashSet<>();
   private World world;
@@ -103,26 +102,28 @@ class BrokenLinkTest {
   }
 
   /** All others still hear it, so only its own long wait for the log shows the break. */
-  @Test
-  @ExpectedToFail(
-      value = "A link that only brings nothing is noticed after 1.2 s.",
-      withExceptions = KnownBug.class)
-  void norIsOneThatWasAboutToBeCommitted() {
-    start("3 3 3");
+  @ParameterizedTest
+  @CsvSource({
+    "1, 3 3 3, IN, 500", "2, 3 3 3, IN, 550", "3, 1 1 1, IN, 600", "4, 3 3 3, BOTH, 450",
+    "5, 1 1 1, OUT, 500", "6, 2 2 2, IN, 400", "7, 1 1 1, BOTH, 550", "8, 3 3 3, IN, 600"
+  })
+  void norIsOneThatWasAboutToBeCommitted(long network, String teams, Ways ways, long afterMs) {
+    seed = network;
+    start(teams);
     while (!world.alertLog.leader().name.startsWith("c1")) {
       replaceLeaderOfLog();
     }
     String leaders = world.alertLog.leader().location;
     pass(510 - Math.floorMod(activeVoter().nowMs(), 500));
     saveMatches();
-    pass(500);
-    active().forEach(member -> cut(member, it -> it.location.equals(leaders), Ways.IN));
-    pass(1_500);
+    pass(afterMs);
+    active().forEach(member -> cut(member, it -> it.location.equals(leaders), ways));
+    pass(2_000 - afterMs);
     int inTime = alerts.size();
     pass(SETTLED_MS);
 
     requireAllAlerts();
-    KnownBug.breaks(() -> assertThat(inTime).isEqualTo(KEYS));
+    assertThat(inTime).isEqualTo(KEYS);
   }
 
   /** The other locations' heartbeats go to the dead lead, until the next member has spoken up. */
@@ -644,6 +645,9 @@ class BrokenLinkTest {
     world.reader =
         (coordinator, offset, record) -> {
           if (record instanceof Command.Alert alert) {
+            if (!alert.revision()) {
+              assertThat(offsets.computeIfAbsent(alert.key(), key -> offset)).isEqualTo(offset);
+            }
             alerts.put(alert.key(), alert);
           }
         };
