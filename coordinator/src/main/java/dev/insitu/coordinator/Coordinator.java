@@ -1,7 +1,5 @@
 package dev.insitu.coordinator;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.coordinator.log.AlertDetour;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.catalog.CatalogSigner;
 import dev.insitu.coordinator.catalog.RuleStatus;
@@ -11,6 +9,7 @@ import dev.insitu.coordinator.ingress.Progress;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.log.AlertDetour;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.memory.MemoryBudget;
@@ -20,6 +19,7 @@ import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.KeyStatus;

@@ -1,8 +1,8 @@
 package dev.insitu.transport;
 
-import dev.insitu.rules.Value;
-import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Value;
 import dev.insitu.transport.LinkCounters.Count;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

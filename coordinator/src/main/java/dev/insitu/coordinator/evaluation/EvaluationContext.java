@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -10,6 +9,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.PagedList;

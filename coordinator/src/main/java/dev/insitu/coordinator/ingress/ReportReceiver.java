@@ -1,16 +1,12 @@
 package dev.insitu.coordinator.ingress;
 
-import dev.insitu.coordinator.liveness.Timeouts;
-import java.util.ArrayList;
-import dev.insitu.protocol.cluster.Slots;
-import dev.insitu.protocol.proto.ReportPreview;
-import dev.insitu.protocol.message.Preview;
-import dev.insitu.coordinator.evaluation.Previews;
 import dev.insitu.coordinator.catalog.FilterPlanner;
 import dev.insitu.coordinator.catalog.StatementCheck;
+import dev.insitu.coordinator.evaluation.Previews;
 import dev.insitu.coordinator.gaps.GapTracker;
 import dev.insitu.coordinator.gateway.SiteDeadlines;
 import dev.insitu.coordinator.gateway.SiteGateway;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.overload.OverloadDetector;
 import dev.insitu.coordinator.recovery.RecoveryScheduler;
@@ -23,6 +19,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Credits;
 import dev.insitu.protocol.message.Message;
@@ -30,7 +27,10 @@ import dev.insitu.protocol.message.Message.Reports;
 import dev.insitu.protocol.message.Message.Restatements;
 import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Message.Stretch;
+import dev.insitu.protocol.message.Preview;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.ReportPreview;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -293,8 +293,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
           limits.add(limit);
         }
       }
-      if (areSound(stream, limits)
-          && dispatcher.quota().admitsAhead(stream.site, limits)) {
+      if (areSound(stream, limits) && dispatcher.quota().admitsAhead(stream.site, limits)) {
         dispatch(stream.site, limits, stream.closedBeat, ShardBatch.Kind.ANSWERS);
       }
     }

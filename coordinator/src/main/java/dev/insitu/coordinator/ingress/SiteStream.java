@@ -134,7 +134,13 @@ public final class SiteStream {
 
   SitePosition position() {
     return new SitePosition(
-        heard, closedBeat, recent.shards(), loading(), changedMs, reconnectedMs, busyMs,
+        heard,
+        closedBeat,
+        recent.shards(),
+        loading(),
+        changedMs,
+        reconnectedMs,
+        busyMs,
         previews.beginBy(cursor) ? previews : Previews.NONE);
   }
 }

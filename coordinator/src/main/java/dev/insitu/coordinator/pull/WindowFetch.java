@@ -4,7 +4,6 @@ import dev.insitu.coordinator.evaluation.CountedParts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.shard.BackgroundWork;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OpenKey;

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.query;
 
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.pending.ListedWindows;
@@ -11,6 +10,7 @@ import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OwedReplay;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.sites.LostEvents;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingPage;
 import java.util.ArrayDeque;

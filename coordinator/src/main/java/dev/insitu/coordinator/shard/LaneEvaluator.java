@@ -463,7 +463,10 @@ public final class LaneEvaluator {
       DueWindows due = lane.state.due();
       if ((lane != this && lane.holdsUp(key.state.key, member))
           || (!due.isEmpty()
-              && due.holdsUp(key.state.key, member, state.context().forKey(member, key.state.key).asOfBeat()))) {
+              && due.holdsUp(
+                  key.state.key,
+                  member,
+                  state.context().forKey(member, key.state.key).asOfBeat()))) {
         return true;
       }
     }

@@ -281,7 +281,8 @@ final class RuleEvaluator {
       lane.lister.onEvaluated(owed.key, null);
       again =
           decision.needsBeat()
-                  && then.asOfBeat() != state.context().forKey(costly.member, owed.key.state.key).asOfBeat()
+                  && then.asOfBeat()
+                      != state.context().forKey(costly.member, owed.key.state.key).asOfBeat()
               ? Span.hull(decision.waiting(), again)
               : again;
     } else {

@@ -2,7 +2,6 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.testing.KnownBug;
 import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.promises.Stage;
@@ -17,6 +16,7 @@ import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Script;
+import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.math.BigInteger;
 import java.nio.file.Files;

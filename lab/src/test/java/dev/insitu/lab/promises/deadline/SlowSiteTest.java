@@ -2,11 +2,11 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.testing.KnownBug;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.testing.KnownBug;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -59,11 +59,13 @@ class SlowSiteTest {
       throw new IllegalStateException("an alert is lost, or the site stays named");
     }
     assertThat(alerts).allMatch(it -> Math.abs(it.probability() - 0.81) < 1e-9);
-    KnownBug.breaks(() -> assertThat(
-            alerts.stream()
-                .filter(it -> it.key().startsWith("other"))
-                .map(it -> stage.servedMs(it) - it.endMs()))
-        .allMatch(tookMs -> tookMs <= 2_000));
+    KnownBug.breaks(
+        () ->
+            assertThat(
+                    alerts.stream()
+                        .filter(it -> it.key().startsWith("other"))
+                        .map(it -> stage.servedMs(it) - it.endMs()))
+                .allMatch(tookMs -> tookMs <= 2_000));
   }
 
   @Test
