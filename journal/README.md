@@ -445,6 +445,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A long upload overwrote the changes that were confirmed meanwhile](upload-over-later-changes.md)
 
 **The console**
+- [Two quick reloads, or a copy of a tab, ended a sign-in](reload-ended-a-sign-in.md)
+- [The console showed "≥ 100%" for an alert of 70%](absence-shown-as-certain.md)
+- [Readers of an old alert delayed the readers of new ones](old-alert-delayed-new-ones.md)
 - [A match under LOWER had no alerts](console-computed-key.md)
 - [A dimmed row acted on another list](console-dimmed-row.md)
 - [Adding an entry again dropped its reason](console-entry-added-again.md)

@@ -39,6 +39,10 @@ class ConsoleMishapsTest {
       CREATE STREAM visit (guest TEXT, odd UNCERTAIN BOOLEAN);
       CREATE RULE strange ON visit PARTITION BY guest WITHIN 1 HOUR WHERE odd HAVING COUNT(*) >= 1
         WITH PROBABILITY >= 0.7;
+      CREATE STREAM calls (sim TEXT);
+      CREATE STREAM bills (sim TEXT, real UNCERTAIN BOOLEAN);
+      CREATE RULE unbilled ON calls, bills PARTITION BY sim WITHIN 10 SECONDS PATTERN (made NOT billed)
+        DEFINE made ON calls AS TRUE, billed ON bills AS real WITH PROBABILITY >= 0.6 SETTLE 0 SECONDS;
       CREATE RULE by_agent ON pay PARTITION BY agent WITHIN 1 HOUR HAVING COUNT(*) >= 900;
       CREATE RULE by_amount ON pay PARTITION BY amount WITHIN 1 HOUR HAVING COUNT(*) >= 900;
       CREATE RULE large ON pay PARTITION BY buyer WITHIN 1 HOUR WHERE amount = 100 HAVING COUNT(*) >= 1;
@@ -264,6 +268,21 @@ class ConsoleMishapsTest {
     open("search?key=max&min_probability=0.95");
     assertThat(page.locator("#found a.row")).hasCount(1);
     assertThat(page.locator("#charts")).containsText("Revisions and gaps are listed");
+  }
+
+  @Test
+  void anAbsenceIsNotShownAsSurerThanItIs() throws Exception {
+    long atMs = coordinator.get("/v1/streams").get("now").asLong() - 60_000;
+    Path bills = cluster.file("bills.csv", "time,sim,real\n" + (atMs + 2000) + ",sim7,0.3\n");
+    Path calls = cluster.file("calls.csv", "time,sim\n" + atMs + ",sim7\n");
+    cluster.run("send", "--stream=bills", "--site=s0", bills);
+    cluster.run("send", "--stream=calls", "--site=s0", calls);
+
+    open("alert?offset=" + new PlantedCalls(cluster).recordsOf("sim7", 1).get(0).get("offset"));
+
+    assertThat(page.locator("#alert-evidence")).containsText("All of them give 70.0%");
+    assertThat(page.locator("#alert-evidence")).not().containsText("≥ 100");
+    assertThat(page.locator("#alert-evidence")).not().containsText("lower bound");
   }
 
   @Test

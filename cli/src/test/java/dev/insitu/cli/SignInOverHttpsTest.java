@@ -48,6 +48,7 @@ class SignInOverHttpsTest {
       }
 
       signIn.renewThroughAFailure(url);
+      signIn.reloadAndCopyTheTab(url);
     }
   }
 

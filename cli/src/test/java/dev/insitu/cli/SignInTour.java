@@ -7,12 +7,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
+import com.microsoft.playwright.options.WaitUntilState;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.host.Folders;
 import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -20,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import no.nav.security.mock.oauth2.MockOAuth2Server;
 import no.nav.security.mock.oauth2.OAuth2Config;
@@ -110,7 +115,7 @@ final class SignInTour implements AutoCloseable {
       signInToTheConsole(browser);
 
       Object first = page.evaluate("sessionStorage.token");
-      page.reload();
+      reloadWhenDue(page);
       page.locator("#search-view").waitFor();
       assertThat(page.evaluate("sessionStorage.token")).as("the renewed token").isNotEqualTo(first);
 
@@ -158,7 +163,7 @@ final class SignInTour implements AutoCloseable {
                     .setBody("{\"error\": \"temporarily_unavailable\"}"));
           });
 
-      page.reload();
+      reloadWhenDue(page);
       page.waitForCondition(() -> !first.equals(page.evaluate("sessionStorage.token")));
 
       assertThat(renewals).hasValueGreaterThan(1);
@@ -167,6 +172,75 @@ final class SignInTour implements AutoCloseable {
                   "import('/console/api.js').then(api => api.get('v1/me')).then(me => me.user)"))
           .isEqualTo("iva@example.com");
     }
+  }
+
+  /** A refresh token may be good only once, so none is sent by two pages. */
+  void reloadAndCopyTheTab(String url) throws IOException {
+    try (Browser browser = new Browser(url, provider.issuerUrl(ISSUER).toString())) {
+      Page page = browser.page;
+      signInToTheConsole(browser);
+      List<String> renewals = new ArrayList<>();
+      page.context()
+          .route(
+              "**/token",
+              route -> {
+                String form = String.valueOf(route.request().postData());
+                if (!form.contains("grant_type=refresh_token")) {
+                  route.resume();
+                } else {
+                  // It is never answered.
+                  renewals.add(form);
+                }
+              });
+      List<String> silentVisits = new ArrayList<>();
+      Predicate<String> isSilent = address -> address.contains("prompt=none");
+      Consumer<Route> knowsTheUser =
+          route -> {
+            silentVisits.add(route.request().url());
+            route.resume(
+                new Route.ResumeOptions()
+                    .setMethod("POST")
+                    .setHeaders(Map.of("Content-Type", "application/x-www-form-urlencoded"))
+                    .setPostData(
+                        "username=7&claims="
+                            + URLEncoder.encode(Output.JSON.valueToTree(IVA).toString(), UTF_8)));
+          };
+      page.route(isSilent, knowsTheUser);
+      page.context().route(isSilent, knowsTheUser);
+
+      page.reload();
+      page.locator("#search-view").waitFor();
+      assertThat(renewals).as("renewals of a fresh token").isEmpty();
+      assertThat(silentVisits).isEmpty();
+
+      String first = tokenOf(page);
+      Page copy = page.waitForPopup(() -> page.evaluate("void open(location.href)"));
+      copy.setDefaultTimeout(TestCluster.TIMEOUT_MS);
+      awaitAnotherToken(copy, first);
+      assertThat(silentVisits).hasSize(1);
+      copy.close();
+
+      reloadWhenDue(page);
+      page.waitForCondition(() -> !renewals.isEmpty());
+      page.reload(new Page.ReloadOptions().setWaitUntil(WaitUntilState.COMMIT));
+      awaitAnotherToken(page, first);
+      assertThat(silentVisits).hasSize(2);
+      assertThat(page.url()).isEqualTo(url + "/#search");
+    }
+  }
+
+  private static String tokenOf(Page page) {
+    return (String) page.evaluate("sessionStorage.token");
+  }
+
+  private static void awaitAnotherToken(Page page, String old) {
+    page.locator("#search-view").waitFor();
+    assertThat(tokenOf(page)).isNotEqualTo(old);
+  }
+
+  private static void reloadWhenDue(Page page) {
+    page.evaluate("sessionStorage.setItem('renew-at', 0)");
+    page.reload();
   }
 
   private static void signInToTheConsole(Browser browser) throws IOException {

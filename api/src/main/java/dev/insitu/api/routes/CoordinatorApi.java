@@ -136,7 +136,7 @@ public interface CoordinatorApi extends NodeApi {
   CompletableFuture<List<RuleStatus>> rules();
 
   /** See {@link RuleHistory#versionsOf}. It reads the store, on any thread. */
-  List<RuleHistory.Recorded> versionsOf(String name);
+  List<RuleHistory.Recorded> versionsOf(String name, long before, int limit);
 
   /** Creates a stream or adds columns to it, and gives the stream as it then is. */
   CompletableFuture<Schema> putStream(Schema stream, ChangeRequest request);
@@ -152,7 +152,8 @@ public interface CoordinatorApi extends NodeApi {
   /** How the rule would be watched if it were put now. It may take seconds, on any thread. */
   Explanation explain(Rule rule);
 
-  CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert);
+  /** The version that raised an alert. It may have to be parsed, on the caller's thread. */
+  Optional<Rule> ruleOf(long offset, Command.Alert alert);
 
   /** That of the version which raised the alert. Any thread may ask. */
   default Optional<Severity> severityOf(long offset, Command.Alert alert) {

@@ -34,6 +34,10 @@ final class OneAlertRoutes {
   private final Executor calculator =
       SideThreads.of("rise", 1, 16, "too many alerts are being worked through");
 
+  /** An old version has to be parsed, which the log's other readers may not wait for. */
+  private final Executor describer =
+      SideThreads.of("one-alert", 1, 1024, "too many single alerts are being read");
+
   private record Found(long offset, Command.Alert alert) {}
 
   OneAlertRoutes(CoordinatorApi coordinator) {
@@ -83,11 +87,12 @@ final class OneAlertRoutes {
         new AlertFilter(Shadow.plainName(alert.rule()), alert.key(), alert.endMs(), alert.endMs());
     return coordinator
         .newestRecords(AlertQuery.inLogOf(request, sameWindow), Long.MAX_VALUE, MOST_REVISIONS)
-        .thenCombine(
-            coordinator
-                .ruleOf(found.offset(), alert)
-                .handle((rule, forgotten) -> Optional.ofNullable(rule)),
-            (same, rule) -> Reply.json(json -> write(json, found, same, rule)));
+        .thenApplyAsync(
+            same -> {
+              Optional<Rule> rule = coordinator.ruleOf(found.offset(), alert);
+              return Reply.json(json -> write(json, found, same, rule));
+            },
+            describer);
   }
 
   private void write(JsonGenerator json, Found found, OlderPage same, Optional<Rule> rule)
@@ -120,20 +125,18 @@ final class OneAlertRoutes {
   }
 
   private CompletableFuture<Reply> rise(Request request) {
-    return find(request)
-        .thenCompose(
-            found ->
-                coordinator
-                    .ruleOf(found.offset(), found.alert())
-                    .thenApplyAsync(
-                        rule ->
-                            reply(
-                                ProbabilityTimeline.of(
-                                    rule,
-                                    EventLayouts.asReadBy(
-                                        rule, found.alert(), coordinator.streams()),
-                                    coordinator.tables())),
-                        calculator));
+    return find(request).thenApplyAsync(found -> reply(timelineOf(found)), calculator);
+  }
+
+  private ProbabilityTimeline timelineOf(Found found) {
+    Rule rule =
+        coordinator
+            .ruleOf(found.offset(), found.alert())
+            .orElseThrow(() -> Problem.notFound("the alert's rule is no longer known"));
+    return ProbabilityTimeline.of(
+        rule,
+        EventLayouts.asReadBy(rule, found.alert(), coordinator.streams()),
+        coordinator.tables());
   }
 
   private static Reply reply(ProbabilityTimeline rise) {
@@ -143,6 +146,7 @@ final class OneAlertRoutes {
           json.writeStringField("stream", rise.rule().stream().label());
           json.writeNumberField("threshold", rise.rule().threshold());
           json.writeBooleanField("complete", rise.complete());
+          json.writeBooleanField("lower_bounds", !rise.rule().settles());
           json.writeArrayFieldStart("steps");
           for (ProbabilityTimeline.Step step : rise.steps()) {
             json.writeStartObject();

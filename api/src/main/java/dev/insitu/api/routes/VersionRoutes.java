@@ -33,7 +33,7 @@ final class VersionRoutes {
   private final Executor reader =
       SideThreads.of("rule-history", 1, 16, "too many histories of rules are being read");
 
-  /** The status is empty for a rule that was deleted. */
+  /** Some versions of a rule. The status is empty for a rule that was deleted. */
   private record History(
       String name, List<RuleHistory.Recorded> versions, Optional<RuleStatus> status) {
     RuleHistory.Recorded find(long version) {
@@ -69,12 +69,12 @@ final class VersionRoutes {
             .withQuery("version"));
   }
 
-  private CompletableFuture<History> historyOf(String name) {
+  private CompletableFuture<History> historyOf(String name, long before, int limit) {
     return statusOf(name)
         .thenApplyAsync(
             status -> {
-              List<RuleHistory.Recorded> versions = coordinator.versionsOf(name);
-              if (versions.isEmpty()) {
+              List<RuleHistory.Recorded> versions = coordinator.versionsOf(name, before, limit);
+              if (versions.isEmpty() && coordinator.versionsOf(name, Long.MAX_VALUE, 1).isEmpty()) {
                 throw Problem.notFound(
                     Shadow.isShadow(name)
                         ? Shadow.plainName(name) + " has had no shadow"
@@ -95,14 +95,12 @@ final class VersionRoutes {
   private CompletableFuture<Reply> history(Request request) {
     long before = request.number("before", Long.MAX_VALUE);
     int limit = request.limit(MAX_PAGE, MAX_PAGE);
-    return historyOf(RuleRoutes.nameIn(request))
-        .thenApply(history -> Reply.json(json -> write(json, history, before, limit)));
+    return historyOf(RuleRoutes.nameIn(request), before, limit + 1)
+        .thenApply(history -> Reply.json(json -> write(json, history, limit)));
   }
 
-  private static void write(JsonGenerator json, History history, long before, int limit)
-      throws IOException {
-    List<RuleHistory.Recorded> older =
-        history.versions().stream().filter(it -> it.version() < before).toList();
+  private static void write(JsonGenerator json, History history, int limit) throws IOException {
+    List<RuleHistory.Recorded> older = history.versions();
     RuleRoutes.writeName(json, history.name());
     json.writeArrayFieldStart("versions");
     for (RuleHistory.Recorded version : older.subList(0, Math.min(limit, older.size()))) {
@@ -157,7 +155,7 @@ final class VersionRoutes {
   private CompletableFuture<Reply> rollBack(Request request) {
     long version = versionIn(request, "the one to go back to");
     CoordinatorApi.Asked asked = RuleRoutes.asked(request);
-    return historyOf(request.arguments().get(0))
+    return historyOf(request.arguments().get(0), version + 1, 1)
         .thenComposeAsync(
             history -> RuleRoutes.put(coordinator, ruleOf(history.find(version)), asked));
   }
@@ -165,7 +163,7 @@ final class VersionRoutes {
   private CompletableFuture<Reply> promote(Request request) {
     long version = versionIn(request, "that of the shadow");
     CoordinatorApi.Asked asked = RuleRoutes.asked(request);
-    return historyOf(Shadow.nameOf(request.arguments().get(0)))
+    return historyOf(Shadow.nameOf(request.arguments().get(0)), version + 1, 1)
         .thenComposeAsync(
             shadow -> {
               RuleHistory.Recorded chosen = shadow.find(version);

@@ -85,7 +85,8 @@ function details(alert, columns, rise, width) {
   const x = scale(firstMs, alert.end, width);
   const used = scoresOf(columns).filter((name) => rise?.text.split(/\W+/).includes(name));
   // A few of a large window's events often prove nothing by themselves, and a line at 0% would mislead.
-  const rose = Boolean(rise) && (rise.complete || rise.steps.some((step) => step.probability >= LEAST_SHOWN));
+  // Under SETTLE the other events may lower the probability too, so a part says nothing about the whole.
+  const rose = Boolean(rise) && (rise.complete || (rise.lower_bounds && rise.steps.some((step) => step.probability >= LEAST_SHOWN)));
   const soFar = (event) => {
     const { probability } = rise.steps.find((step) => step.site === event.site && step.seq === event.seq);
     if (rise.complete) return percent(probability);

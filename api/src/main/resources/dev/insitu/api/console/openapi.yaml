@@ -236,7 +236,7 @@ paths:
         - {name: offset, in: path, required: true, schema: {type: integer}}
       responses:
         "200":
-          description: A lower bound after each event of the evidence.
+          description: The probability after each event of the evidence.
           content: {application/json: {schema: {$ref: "#/components/schemas/Rise"}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules:
@@ -1209,6 +1209,7 @@ components:
         stream: {type: string}
         threshold: {type: number}
         complete: {type: boolean, description: Whether the evidence accounts for all of the probability.}
+        lower_bounds: {type: boolean, description: "Whether each step is a lower bound. Under SETTLE it is only what the evidence so far gives by itself."}
         steps:
           type: array
           items:

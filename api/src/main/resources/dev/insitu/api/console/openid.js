@@ -3,7 +3,31 @@
 import { get, isPassing, patiently, token } from "./api.js";
 
 const RETRY_MS = 5000;
+const LONGEST_PAUSE_MS = 3_600_000;
 const back = location.origin + location.pathname;
+
+/**
+ * A refresh token may be good only once. So just one page has it, and puts it into the tab's storage only as it goes:
+ * a copy of the tab gets none. Neither does the next page if the provider may have used it up.
+ */
+let refresh = takeRefresh();
+let mayBeUsedUp = false;
+let renewal;
+
+function takeRefresh() {
+  const left = sessionStorage.getItem("refresh");
+  sessionStorage.removeItem("refresh");
+  return left;
+}
+
+addEventListener("pagehide", () => {
+  if (refresh && !mayBeUsedUp) sessionStorage.setItem("refresh", refresh);
+});
+addEventListener("pageshow", ({ persisted }) => {
+  if (!persisted) return;
+  refresh = takeRefresh();
+  renewIn(RETRY_MS);
+});
 
 const base64url = (bytes) =>
   btoa(String.fromCharCode(...new Uint8Array(bytes))).replaceAll("+", "-").replaceAll("/", "_").replaceAll("=", "");
@@ -12,9 +36,9 @@ const draw = () => base64url(crypto.getRandomValues(new Uint8Array(32)));
 /** It rejects with a 404 if the cluster has none. */
 export const findProvider = () => patiently(() => get("v1/sign-in"));
 
-export async function leaveFor(provider) {
+export async function leaveFor(provider, silently = false) {
   if (!isSecureContext) throw { detail: "This sign-in needs HTTPS." };
-  const visit = { state: draw(), verifier: draw(), hash: location.hash };
+  const visit = { state: draw(), verifier: draw(), hash: location.hash, silently };
   sessionStorage.setItem("visit", JSON.stringify(visit));
   const url = new URL(provider.authorization_endpoint);
   for (const [name, value] of Object.entries({
@@ -27,19 +51,24 @@ export async function leaveFor(provider) {
     state: visit.state,
     code_challenge: base64url(await crypto.subtle.digest("SHA-256", new TextEncoder().encode(visit.verifier))),
     code_challenge_method: "S256",
+    ...(silently && { prompt: "none" }),
   })) url.searchParams.set(name, value);
-  location.assign(url);
+  location[silently ? "replace" : "assign"](url);
 }
 
 /** Gets a token if the provider has just sent the browser back, or if this tab has signed in before. */
 export async function resume() {
   const answer = new URLSearchParams(/^#\w+=/.test(location.hash) ? location.hash.slice(1) : "");
-  if (!answer.has("state")) return renew();
+  if (!answer.has("state")) return goOn();
   const visit = JSON.parse(sessionStorage.getItem("visit"));
   sessionStorage.removeItem("visit");
   history.replaceState(null, "", location.pathname + (visit?.hash ?? ""));
   if (visit?.state !== answer.get("state")) throw { detail: "That sign-in did not begin in this tab." };
-  if (!answer.has("code")) throw refusal(Object.fromEntries(answer));
+  if (!answer.has("code")) {
+    if (visit.silently) return;
+    throw refusal(Object.fromEntries(answer));
+  }
+  sessionStorage.setItem("renew-at", 0);
   await redeem({
     grant_type: "authorization_code",
     code: answer.get("code"),
@@ -48,9 +77,29 @@ export async function resume() {
   });
 }
 
+/** The tab's storage has "renew-at" while its sign-in can be renewed. */
+async function goOn() {
+  const dueInMs = sessionStorage.getItem("renew-at") - Date.now();
+  if (refresh) return dueInMs > 0 ? renewIn(dueInMs) : renew();
+  if (!sessionStorage.getItem("renew-at")) return;
+  // This page gets a sign-in of its own, unless that would strand it at a provider that is down.
+  const provider = await findProvider().catch(() => undefined);
+  const probe = { method: "HEAD", mode: "no-cors", signal: AbortSignal.timeout(RETRY_MS) };
+  if (!provider || !(await fetch(provider.token_endpoint, probe).catch(() => false))) return;
+  sessionStorage.removeItem("renew-at");
+  await leaveFor(provider, true);
+  // Nothing is shown that the return from the provider would take away.
+  await new Promise(() => {});
+}
+
+function stopRenewing() {
+  refresh = null;
+  sessionStorage.removeItem("renew-at");
+}
+
 /** Goes on with a token that did not come from the provider. */
 export function useToken(text) {
-  sessionStorage.removeItem("refresh");
+  stopRenewing();
   token.set(text);
 }
 
@@ -65,17 +114,22 @@ function claimsOf(jwt) {
   }
 }
 
+function renewIn(ms) {
+  clearTimeout(renewal);
+  renewal = setTimeout(renew, Math.min(ms, LONGEST_PAUSE_MS));
+}
+
 async function renew() {
-  const refresh = sessionStorage.getItem("refresh");
   if (!refresh) return;
   await redeem({ grant_type: "refresh_token", refresh_token: refresh }).catch((problem) => {
-    if ("status" in problem) setTimeout(renew, RETRY_MS);
-    else sessionStorage.removeItem("refresh");
+    if ("status" in problem) renewIn(RETRY_MS);
+    else stopRenewing();
   });
 }
 
 async function redeem(grant) {
   const provider = await findProvider();
+  mayBeUsedUp = true;
   const answer = await fetch(provider.token_endpoint, {
     method: "POST",
     body: new URLSearchParams({ ...grant, client_id: provider.client_id }),
@@ -88,7 +142,11 @@ async function redeem(grant) {
   const bearer = answer.id_token ?? (grant.refresh_token && isForUs && answer.access_token);
   if (!bearer) throw refusal({ error: "it gave no ID token", ...answer });
   token.set(bearer);
-  if (answer.refresh_token) sessionStorage.setItem("refresh", answer.refresh_token);
+  refresh = answer.refresh_token ?? grant.refresh_token;
+  mayBeUsedUp = false;
+  if (!refresh) return stopRenewing();
   const { iat, exp } = claimsOf(bearer);
-  setTimeout(renew, Math.max(RETRY_MS, Math.min(3600, (exp - iat) / 2 || 0) * 1000));
+  const pauseMs = Math.max(RETRY_MS, Math.min(LONGEST_PAUSE_MS, (exp - iat) * 500 || 0));
+  sessionStorage.setItem("renew-at", Date.now() + pauseMs);
+  renewIn(pauseMs);
 }

@@ -44,6 +44,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -113,7 +114,7 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public List<RuleHistory.Recorded> versionsOf(String name) {
+  public List<RuleHistory.Recorded> versionsOf(String name, long before, int limit) {
     return List.of(
         new RuleHistory.Recorded(
             7,
@@ -252,8 +253,8 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert) {
-    return completedFuture(Script.parseRule(TWO_PREMIUM_CALLS, streams()));
+  public Optional<Rule> ruleOf(long offset, Command.Alert alert) {
+    return Optional.of(Script.parseRule(TWO_PREMIUM_CALLS, streams()));
   }
 
   @Override

@@ -152,7 +152,7 @@ public final class RestorePlanner {
         && rules.lastAskedMs(name) > head.getTakenMs() - PREPARING_MS
         && rules.rule(name).running().stream()
             .noneMatch(it -> it.rule().text().equals(saved.getText()))
-        && rules.history().versionsOf(name).stream()
+        && rules.history().versionsOf(name, Long.MAX_VALUE, Integer.MAX_VALUE).stream()
             .noneMatch(
                 it ->
                     it.text().equals(saved.getText())

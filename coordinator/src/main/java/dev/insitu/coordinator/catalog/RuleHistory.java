@@ -10,13 +10,11 @@ import dev.insitu.coordinator.log.Rows;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
-import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.proto.ChangeSetMember;
 import dev.insitu.protocol.proto.RuleStamp;
 import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.Script;
 import dev.insitu.rules.Severity;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -162,31 +160,40 @@ public final class RuleHistory {
 
   /**
    * Those that have been live, and any that is preparing or was just refused, newest first. It goes
-   * through the versions of all rules.
+   * through the numbers of all rules' versions, and holds only the texts that it returns.
    */
-  public List<Recorded> versionsOf(String name) {
-    List<Recorded> versions = new ArrayList<>();
-    scan(
-        VERSIONS,
-        (key, row) -> {
-          if (key.endsWith("/" + name) && !name.contains("/")) {
-            int version = Integer.parseInt(key.split("/", -1)[1]);
-            ByteReader in = new ByteReader(row);
-            in.readString();
-            String text = in.readString();
-            byte[] tenure = get(TENURES + version + "/" + name);
-            versions.add(
-                new Recorded(
-                    version,
-                    text,
-                    tenure == null ? OptionalLong.empty() : OptionalLong.of(Rows.number(tenure, 2)),
-                    tenure == null ? OptionalLong.empty() : OptionalLong.of(Rows.number(tenure, 1)),
-                    restored().changedMs(name, version, text),
-                    restored().namesakesOf(name, version)));
+  public List<Recorded> versionsOf(String name, long before, int limit) {
+    List<Integer> numbers = new ArrayList<>();
+    forEachVersion(
+        (rule, version) -> {
+          if (rule.equals(name) && version < before) {
+            numbers.add(version);
           }
         });
-    versions.sort(Comparator.comparingInt(Recorded::version).reversed());
-    return versions;
+    return numbers.stream()
+        .sorted(Comparator.reverseOrder())
+        .flatMap(version -> recorded(name, version).stream())
+        .limit(limit)
+        .toList();
+  }
+
+  private Optional<Recorded> recorded(String name, int version) {
+    byte[] row = get(versionRow(name, version));
+    if (row == null) {
+      return Optional.empty();
+    }
+    ByteReader in = new ByteReader(row);
+    in.readString();
+    String text = in.readString();
+    byte[] tenure = get(TENURES + version + "/" + name);
+    return Optional.of(
+        new Recorded(
+            version,
+            text,
+            tenure == null ? OptionalLong.empty() : OptionalLong.of(Rows.number(tenure, 2)),
+            tenure == null ? OptionalLong.empty() : OptionalLong.of(Rows.number(tenure, 1)),
+            restored().changedMs(name, version, text),
+            restored().namesakesOf(name, version)));
   }
 
   /** Shows the visitor the name and the number of every version. */
@@ -222,8 +229,7 @@ public final class RuleHistory {
   }
 
   public static Rule parse(SavedRule saved) {
-    return Script.parseRule(
-        saved.getText(), saved.getStreamsList().stream().map(Plain::parseStream).toList());
+    return StoredRules.parse(saved.getText(), saved.getStreamsList());
   }
 
   public RestoredVersions restored() {
@@ -420,12 +426,12 @@ public final class RuleHistory {
 
   static Rule decode(byte[] row) {
     ByteReader in = new ByteReader(row);
-    List<Schema> streams = new ArrayList<>(List.of(Plain.parseStream(in.readString())));
+    List<String> streams = new ArrayList<>(List.of(in.readString()));
     String text = in.readString();
     while (in.hasMore()) {
-      streams.add(Plain.parseStream(in.readString()));
+      streams.add(in.readString());
     }
-    return Script.parseRule(text, streams);
+    return StoredRules.parse(text, streams);
   }
 
   private static String versionRow(String name, int version) {

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.alerts;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.TestLog;
@@ -95,8 +96,14 @@ class ShadowLogTest {
     assertThat(log.state.ruleSet().named()).doesNotContainKey(SHADOW);
     assertThat(
             Stream.of("each", SHADOW)
-                .flatMap(name -> log.state.ruleSet().history().versionsOf(name).stream()))
+                .flatMap(name -> log.state.ruleSet().history().versionsOf(name, 9, 9).stream()))
         .map(it -> it.version() + " until " + it.untilMs().orElse(0))
         .containsExactly("3 until 0", "1 until 60", "2 until 60", "1 until 20");
+    assertThat(log.state.ruleSet().history().versionsOf("each", 3, 9))
+        .map(RuleHistory.Recorded::version)
+        .containsExactly(1);
+    assertThat(log.state.ruleSet().history().versionsOf("each", 9, 1))
+        .map(RuleHistory.Recorded::version)
+        .containsExactly(3);
   }
 }

@@ -305,7 +305,7 @@ class RestorePlannerTest {
                 .event())
         .isEqualTo(call);
     assertThat(other.state.rules().get(0).rule().text()).contains(">= 9");
-    assertThat(other.state.ruleSet().history().versionsOf(shadow)).hasSize(1);
+    assertThat(other.state.ruleSet().history().versionsOf(shadow, 9, 9)).hasSize(1);
     assertThat(other.state.records().of(true).read(AlertFilter.ALL, 0, 9).items())
         .map(it -> it.record().rule())
         .containsExactly(shadow);

@@ -309,8 +309,8 @@ final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
-  public List<RuleHistory.Recorded> versionsOf(String name) {
-    return logService.state().ruleSet().history().versionsOf(name);
+  public List<RuleHistory.Recorded> versionsOf(String name, long before, int limit) {
+    return logService.state().ruleSet().history().versionsOf(name, before, limit);
   }
 
   @Override
@@ -489,11 +489,8 @@ final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
-  public CompletableFuture<Rule> ruleOf(long offset, Command.Alert alert) {
-    return completedFuture(logService.state().ruleOf(offset, alert))
-        .thenApply(
-            rule ->
-                rule.orElseThrow(() -> Problem.notFound("the alert's rule is no longer known")));
+  public Optional<Rule> ruleOf(long offset, Command.Alert alert) {
+    return logService.state().ruleOf(offset, alert);
   }
 
   @Override
