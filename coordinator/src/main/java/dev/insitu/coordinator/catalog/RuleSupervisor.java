@@ -110,7 +110,7 @@ public final class RuleSupervisor {
     this.proposer = proposer;
     this.shards = shards;
     this.expiredEvents = new ExpiredEventGaps(alertLog, proposer);
-    this.lateBacklogs = new LateBacklogs(shards);
+    this.lateBacklogs = new LateBacklogs(shards, alertLog);
   }
 
   public void onAlert(ShardOutput.Alerted alert, long nowMs) {

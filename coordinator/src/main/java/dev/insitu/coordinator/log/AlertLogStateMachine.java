@@ -331,6 +331,10 @@ public final class AlertLogStateMachine {
     return heard.lastHeardMs();
   }
 
+  public long longAbsenceEndMs() {
+    return heard.longAbsenceEndMs();
+  }
+
   public boolean doubtsReportsOf(String site) {
     return heard.doubtsReportsOf(site);
   }

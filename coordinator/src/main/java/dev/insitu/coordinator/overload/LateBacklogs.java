@@ -3,6 +3,7 @@ package dev.insitu.coordinator.overload;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.shard.OwedWork;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.shard.ShardStats;
@@ -31,6 +32,7 @@ public final class LateBacklogs {
   }
 
   private final ShardDispatcher shards;
+  private final AlertLogStateMachine alertLog;
 
   // By the name of the rule.
   private final Map<String, LateAlerts> lateAlerts = new HashMap<>();
@@ -39,8 +41,9 @@ public final class LateBacklogs {
   /** The matches of a long outage get as long again. */
   private long longOutageEndMs = Time.MIN_TIME;
 
-  public LateBacklogs(ShardDispatcher shards) {
+  public LateBacklogs(ShardDispatcher shards, AlertLogStateMachine alertLog) {
     this.shards = shards;
+    this.alertLog = alertLog;
   }
 
   public void onAlert(ShardOutput.Alerted alert, long nowMs) {
@@ -49,7 +52,9 @@ public final class LateBacklogs {
     }
     long savedMs = nowMs - alert.latencyMs();
     long backMs = outageEndMs();
-    if (savedMs < backMs - Timeouts.LONG_OUTAGE_MS) {
+    // Short outages in a row make matches old too.
+    if (savedMs < backMs - Timeouts.LONG_OUTAGE_MS
+        && alertLog.longAbsenceEndMs() > Math.max(savedMs, backMs - Timeouts.LONG_OUTAGE_MS)) {
       longOutageEndMs = backMs;
     }
     if (savedMs > backMs || !isCatchingUp(backMs, nowMs)) {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.sites;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.CommandRouter;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.StateHandler;
@@ -30,6 +31,10 @@ public final class HeardHandler implements StateHandler {
 
   /** The last beat that was heard before the latest silence of all sites. */
   private final StateMap<Command.Heard> silence;
+
+  // These are not stored, as only a rule's status goes by them.
+  private long latestBeat;
+  private volatile long longAbsenceEndMs = Time.MIN_TIME;
 
   public HeardHandler(Topology topology, StateMaps maps, SiteTable sites) {
     this.topology = topology;
@@ -65,6 +70,11 @@ public final class HeardHandler implements StateHandler {
         .flatMap(last -> last.beats().values().stream())
         .mapToLong(topology::timeOf)
         .reduce(Time.MIN_TIME, Math::max);
+  }
+
+  /** When a site was last heard after over a minute, as far as this process has seen. */
+  public long longAbsenceEndMs() {
+    return longAbsenceEndMs;
   }
 
   /** See {@link Command.Heard#DOUBTED}. */
@@ -108,6 +118,10 @@ public final class HeardHandler implements StateHandler {
 
   public void noteHeard(Batch batch, String site, long beat) {
     if (beat > heardBeat(site) && !doubtsReportsOf(site)) {
+      latestBeat = Math.max(latestBeat, beat);
+      if (heardBeat(site) < latestBeat - topology.beatOf(Timeouts.LONG_OUTAGE_MS)) {
+        longAbsenceEndMs = topology.timeOf(latestBeat);
+      }
       if (heardBeat(site) < beat - topology.beatOf(SILENCE_MS)
           && isSilentAt(topology.timeOf(beat))) {
         long lastBeat = Math.max(Message.Subscribe.NEVER, topology.beatOf(lastHeardMs()));

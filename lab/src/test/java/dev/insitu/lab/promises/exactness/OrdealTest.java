@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.simulator.Ordeal;
-import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
@@ -12,7 +11,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A sample of what {@code insitu ordeal} runs by the thousand. Of those, about 6% have a late
@@ -172,22 +170,6 @@ class OrdealTest {
   @Test
   void noPendingWindowHasTooHighAProbability() {
     assertAtWorstLate(1_610_020_154, false);
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Matches that takeovers have made old pass for those of a long outage.",
-      withExceptions = KnownBug.class)
-  void aRuleLagsAfterAChainOfTakeovers() {
-    List<String> wrong =
-        new Ordeal(980_720_100_034L, false, null)
-            .run().verdict().violations().stream()
-                .filter(it -> it.kind() != Violation.Kind.LATE)
-                .map(Violation::toString)
-                .toList();
-
-    assertThat(wrong).allMatch(it -> it.contains("lagging=false"));
-    KnownBug.breaks(() -> assertThat(wrong).isEmpty());
   }
 
   private static void assertAtWorstLate(long seed, boolean apart) {

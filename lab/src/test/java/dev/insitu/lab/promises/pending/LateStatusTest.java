@@ -10,7 +10,6 @@ import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,8 +47,10 @@ class LateStatusTest {
     assertThat(status(stuck).state()).isEqualTo(RuleStatus.State.LIVE);
   }
 
-  @Test
-  void aLongReplayLagsOnceOneOfItsFewMatchesIsLate() {
+  /** Further takeovers make the matches over a minute old, though no outage is that long. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 4})
+  void aLongReplayLagsOnceOneOfItsFewMatchesIsLate(int takeovers) {
     Stage stage =
         new Stage(
             Stage.RULES,
@@ -63,6 +64,12 @@ class LateStatusTest {
     stage.save("s1", phones.subList(0, 20), 0.9, nowMs);
     stage.pass(5_000);
     stage.world.coordinators.forEach(Machine::start);
+    for (int takeover = 0; takeover < takeovers; takeover++) {
+      stage.pass(4_000);
+      stage.world.coordinators.forEach(Machine::kill);
+      stage.pass(12_000);
+      stage.world.coordinators.forEach(Machine::start);
+    }
     stage.pass(20_000);
 
     assertThat(stage.alerts()).hasSizeBetween(1, 19);
