@@ -42,6 +42,7 @@ A forged push can repeat a number, so the three tests with a lying site name it 
 | 100720200017 | The same. | **The checker was wrong.** One key waited for its own events, and was listed as `evaluating`, which is what is promised. `LagStatusCheck` now takes that for a single key that every page lists. |
 | 2000000003305 | A pending window's probability is too high. | **The checker was wrong.** The window ended in an absence, 148 minutes ahead, and was held against a version that came after the page. `ListingCheck` now goes by the version in force at the page, and so also judges a version's first minute, which it had skipped. |
 | 2000000003303, 990000000127 | Alerts are missing. | They end before their loads do, under tiny limits. With 700 s and 400 s of calm all alerts come, and the first is on time with the usual limits. |
+| 2000000001304, 2000800001073 with `--apart` | A match is missed. | **The checker was wrong.** A loss spoiled those windows, but they end before the instant 0, where a `gap` record begins at the earliest. Such a record now reaches back its usual hour. |
 | 300077300037 | Alerts are up to 19 s late. | It is on time with the usual limits. |
 
 Three more excuses of the checker are gone. An alert that reached the log later stands for a skipped hit only if it was due by then. A loss explains no gap that is wider than its events' windows. And no rule may wait for a site whose removal is in the log.
@@ -50,4 +51,3 @@ Three more excuses of the checker are gone. An alert that reached the log later 
 
 - A restore in the ordeal loses no change of a rule or list, since the checker can't merge two histories of those.
 - In one mixed run, `CommittedRules` gave a version the number 17 and the cluster gave it 2, so its alert was called false. That class replays the log one command at a time, which may be why. It is not traced.
-- Seed 2000000001304 is said to miss a match. That window lost an event, and ends before the instant 0, at which a gap begins. Only the simulator has such times.

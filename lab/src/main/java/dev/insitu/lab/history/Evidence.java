@@ -148,7 +148,7 @@ final class Evidence {
       boolean hasLost = window(key, windowEndMs).stream().anyMatch(loss::takes);
       if (gaps.stream()
           .filter(gap -> loss.isToldBy(gap) && rule.covers(gap.site()))
-          .filter(gap -> gap.fromMs() <= windowEndMs && windowEndMs <= gap.untilMs())
+          .filter(gap -> loss.firstEndMs(gap) <= windowEndMs && windowEndMs <= gap.untilMs())
           .anyMatch(
               gap ->
                   hasLost || rule.settles() && windowEndMs - rule.reachMs() <= gap.raisedAtMs())) {

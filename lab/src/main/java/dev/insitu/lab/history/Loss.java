@@ -22,6 +22,11 @@ public record Loss(String site, long fromSeq, long untilSeq, long atMs) {
     return event.site().equals(site) && fromSeq <= seq && seq < untilSeq;
   }
 
+  /** A record names no instant before 0, and only a simulation has windows that end there. */
+  long firstEndMs(Command.Gap gap) {
+    return gap.fromMs() == 0 ? Math.min(0, atMs - Time.EVALUATED_MS) : gap.fromMs();
+  }
+
   /** Unlike the gap for windows that have expired, that for a loss reaches up to the present. */
   boolean isToldBy(Command.Gap gap) {
     return gap.site().equals(site)

@@ -409,6 +409,16 @@ class CheckerTest {
   }
 
   @Test
+  void aLossInTheFirstHourHasItsGapBeginAtZero() {
+    publish(alert, 10_700);
+    history.saved("calls", List.of(new SavedEvent(0, 20_000, call("s2", -500_000))), 20_010);
+    history.saved("calls", List.of(new SavedEvent(0, 20_000, call("s3", -500_000))), 20_010);
+    history.lost(new Loss("s2", 0, 1, 20_500));
+    publish(new Command.Gap("s2", 0, 140_000, 21_000), 21_000);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void letsNoRuleWaitForASiteThatHasBeenRemoved() {
     history = start(true);
     history.lost(Loss.byRemoval("s2", 1_000));
