@@ -49,7 +49,7 @@ The list kept the windows for the evaluation that was in progress, but the reope
 
 ## What is left
 - While a site is unheard, a page lacks the keys of a replay that wait for no site and have yet to be looked up. [With all sites heard, it waits for them](few-matches-in-a-long-replay.md). If several of them are late, the rule has a `lag_ms`.
-  We tried listing all that were named. A client that paged through those 113,000 keys slowed the replay to a fifth of its pace, and had not reached the end after 90 s.
+  We tried listing all that were named. A client that paged through those 113,000 keys slowed the replay to a fifth of its pace, and had not reached the end after 90 s. `ListedBacklogTest.theWholeListHasTheMatchesThatAnOverdueReplayHasYetToLookUp` is expected to fail.
 - We also ran the case without a takeover, with 96 MB of heap and all twelve nodes on three cores. The site's reports were still dropped and restated, so it stayed `unheard` for 85 s, and the last alert came after about 140 s.
   No client got the whole list in the first 130 s, and those after that were complete. In a shorter run, 8 of 38 matches at the healthy site took over 2 s, and the slowest 5.5 s. Before the fix it was 12 of 30, and 8.3 s.
 - Where the processors are slow, taking in a backlog delays other sites' matches. `FullQuotaTest.aBacklogOnSlowProcessorsHoldsUpNoMatchAtAnotherSite` has that, and is expected to fail.

@@ -9,6 +9,6 @@ if that site's reports were missing for the shard. They were all there, only for
 **Fix.** The log is asked whenever an unheard site has yet to go through its events for the rule (`Allowances.isUnchecked`). A listed window stays while that is so of a site that it waits for,
 and while the heard sites are behind with its rule. Once those have caught up, the list is gone through again (`PendingLister.takeCatchUp`).
 
-**Test.** `LostSiteLogTest.aWindowThatWaitsForAnotherSiteStaysListedThroughALoss`.
+**Test.** `LostSiteLogTest.aWindowThatWaitsForAnotherSiteStaysListedThroughALoss`, and `SentEventHoldsItsWindowTest.aRuleThatIsPutInACutListsAWindowThatIsAHitOnlyWithTheSentEvent`.
 
 **Cost.** In such a lane, a window that is ruled out later can stay listed until its site returns, as after a takeover. Its `at_least` can still count an event that the loss took.

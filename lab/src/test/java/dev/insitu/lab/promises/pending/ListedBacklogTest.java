@@ -13,6 +13,7 @@ import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -23,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What clients are told while the coordinators work off the backlog of a site that is back. */
 class ListedBacklogTest {
@@ -224,6 +226,34 @@ class ListedBacklogTest {
     }
 
     assertThat(complete).startsWith(false).endsWith(true).isSorted();
+  }
+
+  /** A page that calls itself complete counts as negative, and must lack none. */
+  @Test
+  @ExpectedToFail(
+      value = "Nothing tells these matches from the keys of a replay that are decided.",
+      withExceptions = KnownBug.class)
+  void theWholeListHasTheMatchesThatAnOverdueReplayHasYetToLookUp() {
+    Stage stage = stage(BUDGET_BYTES, 100);
+    List<String> phones = phones(6_000);
+    returnAfterATakeover(stage, twice(phones));
+    stage.pass(6_000);
+    List<Integer> missing = new ArrayList<>();
+    for (int second = 0; second < 60 && stage.alerts().size() < phones.size(); second++) {
+      stage
+          .active()
+          .coordinator()
+          .pendingPage("", PendingWindow.Cursor.START, 10_000, now(stage))
+          .thenAccept(
+              page ->
+                  missing.add(
+                      (page.complete() ? -1 : 1) * unlisted(stage, phones, page.windows()).size()));
+      stage.pass(1_000);
+    }
+
+    assertThat(stage.alerts()).hasSameSizeAs(phones);
+    assertThat(missing).isNotEmpty().allMatch(count -> count >= 0);
+    KnownBug.breaks(() -> assertThat(missing).containsOnly(0));
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.insitu.lab.promises.pending;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.lab.promises.Stage;
@@ -474,6 +475,22 @@ class SentEventHoldsItsWindowTest {
     stage.pass(3_000);
 
     assertThat(stage.alerts()).map(Command.Alert::rule).isEmpty();
+  }
+
+  @Test
+  void aRuleThatIsPutInACutListsAWindowThatIsAHitOnlyWithTheSentEvent() {
+    String rules = Stage.RULES.replace("caller TEXT,", "caller TEXT, callee TEXT,");
+    Stage stage = new Stage(rules.replace("busy", "first").replace("BY caller", "BY callee"));
+    callWithCallee(stage, "s0");
+    stage.pass(15_000);
+    stage.cut("s0");
+    add(stage, RULE.replace(";", ""));
+    callWithCallee(stage, "s1");
+    stage.pass(3_000);
+
+    assertThat(stage.pending(stage.active(), 10))
+        .extracting(PendingWindow::rule, PendingWindow::key)
+        .contains(tuple("busy", "+1"));
   }
 
   /** The owner has the event, or the log has it, or an alert shows it. */
