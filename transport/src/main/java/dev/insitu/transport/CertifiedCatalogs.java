@@ -1,37 +1,34 @@
 package dev.insitu.transport;
 
 import dev.insitu.coordinator.catalog.CatalogSigner;
-import dev.insitu.host.config.TlsFiles;
-import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.Message;
-import java.io.IOException;
 import java.util.function.Supplier;
 
 /** Gives catalogs {@link CoordinatorSignatures}. */
 public final class CertifiedCatalogs implements CatalogSigner {
   private static final String PURPOSE = "Insitu catalog";
 
-  private final CoordinatorSignatures signatures;
+  private final Supplier<CoordinatorSignatures> signatures;
 
-  public CertifiedCatalogs(TlsFiles files, Supplier<Topology> topology) throws IOException {
-    signatures = new CoordinatorSignatures(files, topology);
+  public CertifiedCatalogs(Supplier<CoordinatorSignatures> signatures) {
+    this.signatures = signatures;
   }
 
   @Override
   public long authority() {
-    return signatures.authority();
+    return signatures.get().authority();
   }
 
   @Override
   public Message.Catalog sign(Message.Catalog catalog) {
-    return catalog.signed(signatures.sign(contentOf(catalog)));
+    return catalog.signed(signatures.get().sign(contentOf(catalog)));
   }
 
   @Override
   public boolean isGenuine(Message.Catalog catalog) {
-    return signatures.isGenuine(contentOf(catalog), catalog.signature());
+    return signatures.get().isGenuine(contentOf(catalog), catalog.signature());
   }
 
   private static byte[] contentOf(Message.Catalog catalog) {

@@ -1,5 +1,6 @@
 package dev.insitu.transport;
 
+import dev.insitu.host.Reloaded;
 import dev.insitu.host.config.PrivateKeys;
 import dev.insitu.host.config.TlsFiles;
 import dev.insitu.protocol.cluster.Topology;
@@ -54,6 +55,12 @@ public final class CoordinatorSignatures {
     CRC32C checksum = new CRC32C();
     authorityOf(chain).ifPresent(issuer -> checksum.update(issuer.getPublicKey().getEncoded()));
     authority = checksum.getValue() + 1;
+  }
+
+  /** Takes up changed files when the links do, so that no retired key goes on signing. */
+  public static Reloaded<CoordinatorSignatures> follow(TlsFiles files, Supplier<Topology> topology)
+      throws IOException {
+    return CertificateCheck.follow(files, () -> new CoordinatorSignatures(files, topology));
   }
 
   public long authority() {

@@ -2,7 +2,9 @@ package dev.insitu.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.host.Reloaded;
 import dev.insitu.host.config.Authority;
+import dev.insitu.host.config.TlsFiles;
 import dev.insitu.protocol.catalog.CatalogDelta;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
@@ -18,7 +20,9 @@ import dev.insitu.protocol.codec.link.RecordObserver;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Script;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -95,6 +99,26 @@ class CertifiedCatalogsTest {
   }
 
   @Test
+  void aRunningCoordinatorSignsUnderTheAuthorityThatItsFilesHaveNow() throws IOException {
+    TlsFiles files = new Authority(folder.resolve("earlier.pem")).issue("c0", folder);
+    try (Reloaded<CoordinatorSignatures> followed =
+        CoordinatorSignatures.follow(files, () -> TOPOLOGY)) {
+      CertifiedCatalogs running = new CertifiedCatalogs(followed);
+      String old = running.sign(CATALOG).signature();
+      assertThat(judge.isGenuine(CATALOG.signed(old))).isFalse();
+
+      Files.copy(
+          authority.issue("c0", folder).authority(),
+          files.authority(),
+          StandardCopyOption.REPLACE_EXISTING);
+      followed.poll();
+
+      assertThat(judge.isGenuine(running.sign(CATALOG))).isTrue();
+      assertThat(followed.get().hasLapsed(old)).isTrue();
+    }
+  }
+
+  @Test
   void aSignatureCoversEveryField() {
     String signature = judge.sign(CATALOG).signature();
 
@@ -108,7 +132,9 @@ class CertifiedCatalogsTest {
   }
 
   private CertifiedCatalogs signer(Authority issuer, String node) throws IOException {
-    return new CertifiedCatalogs(issuer.issue(node, folder), () -> TOPOLOGY);
+    CoordinatorSignatures signatures =
+        new CoordinatorSignatures(issuer.issue(node, folder), () -> TOPOLOGY);
+    return new CertifiedCatalogs(() -> signatures);
   }
 
   private static Message.Catalog overALink(Message.Catalog catalog) {

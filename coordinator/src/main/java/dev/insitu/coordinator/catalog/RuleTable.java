@@ -190,6 +190,24 @@ final class RuleTable {
     return OptionalLong.of(fromMs);
   }
 
+  /**
+   * A user has put a text that the rule has already. That must outdo an earlier change which a site
+   * may yet bring back.
+   */
+  void confirm(String name, String text, long atMs, boolean awaitsSite) {
+    for (RuleVersion version : named(name).running()) {
+      boolean isRestored = history.restored().changedMs(name, version.version(), text).isPresent();
+      if (level.get().allows(FeatureLevel.V13) && version.rule().text().equals(text)) {
+        if (isRestored) {
+          history.restored().noteChange(name, version.version(), text, atMs);
+        }
+        if ((isRestored || awaitsSite) && named(name).hasCurrent(text)) {
+          history.changeInTurn(name, atMs, atMs);
+        }
+      }
+    }
+  }
+
   /** Returns whether the version was the one preparing. */
   boolean refuse(String name, int version, String reason) {
     RuleVersion next = named(name).preparing();
@@ -358,8 +376,13 @@ final class RuleTable {
     remove(name, firstChangeMs);
     for (Tenure tenure : tenures) {
       if (tenure.untilMs > firstChangeMs) {
+        // One that was only confirmed has begun before that.
+        long fromMs =
+            level.get().allows(FeatureLevel.V13)
+                ? Math.max(tenure.fromMs, firstChangeMs)
+                : tenure.fromMs;
         putInForce(
-            reenter(tenure.rule, tenure.version, tenure.fromMs, leastVersion),
+            reenter(tenure.rule, tenure.version, fromMs, leastVersion),
             archived.of(tenure.rule, tenure.version));
         if (tenure.untilMs != Time.MAX_TIME) {
           remove(name, tenure.untilMs);

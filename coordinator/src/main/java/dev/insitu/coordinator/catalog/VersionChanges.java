@@ -49,6 +49,9 @@ public final class VersionChanges {
       delete(new Command.DeleteRule(name, atMs, change.getAskedMs(), change.getSeenMs()));
       return;
     }
+    if (!change.hasRestoresMs() && !history.isOvertaken(name, change.getAskedMs())) {
+      rules.confirm(name, change.getText(), atMs, leastVersion > 1);
+    }
     put(
         new Command.PutRule(change.getText(), atMs, change.getAskedMs(), change.getSeenMs()),
         leastVersion);

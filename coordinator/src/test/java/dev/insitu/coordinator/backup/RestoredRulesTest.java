@@ -7,6 +7,8 @@ import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.TestLog;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.SiteList;
+import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.BackupPiece;
@@ -69,6 +71,38 @@ class RestoredRulesTest {
     copy.apply(new Command.Recover(log.state.catalog(), 0, NOW_MS + 1_000));
 
     assertThat(runningIn(copy)).containsExactly(text(6));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void butNotOneThatAUserHasPutAgainSince(boolean isLive) {
+    putInForce(log, put(6, TAKEN_MS + 5_000));
+    copy.apply(command(put(5, NOW_MS).setRestoresMs(PUT_MS)));
+    if (isLive) {
+      copy.apply(TestLog.activation(copy.state, "each", NOW_MS));
+    }
+    copy.apply(command(put(5, NOW_MS + 500)));
+
+    copy.apply(new Command.Recover(log.state.catalog(), 0, NOW_MS + 1_000));
+
+    assertThat(runningIn(copy)).last().isEqualTo(text(5));
+  }
+
+  @Test
+  void aPutOfTheTextThatACopyStillHasOutdoesALostChangeFromThenOn() {
+    putInForce(log, put(6, PUT_MS));
+    SiteList sites = new SiteList(List.of(new Topology.Group("s0", List.of("s0a"))), List.of("s0"));
+    copy.apply(new Command.ListSites(sites, 10), new Command.Restored(5, 1, NOW_MS - 20_000));
+    copy.apply(command(put(2, NOW_MS)));
+
+    copy.apply(new Command.Recover(log.state.catalog(), 0, NOW_MS + 1_000));
+
+    assertThat(runningIn(copy)).containsExactly(text(2));
+    assertThat(copy.state.catalog().lanes())
+        .flatMap(LaneSpec::members)
+        .filteredOn(it -> it.text().contains(" each "))
+        .extracting(LaneSpec.Member::fromMs)
+        .containsExactlyInAnyOrder(Time.MIN_TIME, PUT_MS, NOW_MS);
   }
 
   @Test

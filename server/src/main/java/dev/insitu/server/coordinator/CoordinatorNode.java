@@ -75,7 +75,7 @@ public final class CoordinatorNode implements Role {
         logService.state(),
         logService.proposer(),
         workers,
-        new CertifiedCatalogs(config.tls(), runtime::topology));
+        new CertifiedCatalogs(runtime::signatures));
   }
 
   @Override

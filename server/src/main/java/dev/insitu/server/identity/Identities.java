@@ -53,7 +53,6 @@ public final class Identities implements Authenticator, AutoCloseable {
   /** Such a node can't know the level, and must ask before its log lets it serve. */
   private final boolean startedEmpty;
 
-  private final CoordinatorSignatures signatures;
   private final TokenExchange exchange;
   private final Optional<OpenIdVerifier> openId;
   private final CoreThread thread;
@@ -62,6 +61,7 @@ public final class Identities implements Authenticator, AutoCloseable {
   private volatile long patientUntilMs = Long.MAX_VALUE;
   private List<SignedTokenFact> lastLogged = List.of();
   private long renewedSum;
+  private @Nullable CoordinatorSignatures renewedUnder;
   private @Nullable Topology followed;
 
   /** It needs the runtime's config and links, and the rest only once it is started. */
@@ -71,7 +71,6 @@ public final class Identities implements Authenticator, AutoCloseable {
     deployed = config.tokens();
     file = new TokenFile(config.data());
     startedEmpty = Files.notExists(config.data().resolve("log"));
-    signatures = new CoordinatorSignatures(config.tls(), runtime::topology);
     exchange =
         new TokenExchange(
             file.read(),
@@ -110,7 +109,10 @@ public final class Identities implements Authenticator, AutoCloseable {
       exchange.follow(topology.peersOf(runtime.config().name()));
     }
     learnFromLog();
-    if (runtime.config().isCoordinator() && book().sum() != renewedSum) {
+    CoordinatorSignatures signatures = runtime.signatures();
+    if (runtime.config().isCoordinator()
+        && (book().sum() != renewedSum || !signatures.equals(renewedUnder))) {
+      renewedUnder = signatures;
       exchange.learn(book().renewals(signatures::hasLapsed).stream().map(this::sign).toList());
       renewedSum = book().sum();
     }
@@ -148,7 +150,9 @@ public final class Identities implements Authenticator, AutoCloseable {
   /** A coordinator could sign anything anew, and its facts may be from an earlier authority. */
   private boolean isGenuine(String from, SignedTokenFact signed) {
     return runtime.topology().coordinators().contains(from)
-        || signatures.isGenuine(TokenBook.contentOf(signed.getFact()), signed.getSignature());
+        || runtime
+            .signatures()
+            .isGenuine(TokenBook.contentOf(signed.getFact()), signed.getSignature());
   }
 
   /** The log has every fact unless it was restored, and then the sites' members have the rest. */
@@ -232,7 +236,7 @@ public final class Identities implements Authenticator, AutoCloseable {
   SignedTokenFact sign(TokenFact fact) {
     return SignedTokenFact.newBuilder()
         .setFact(fact.toByteString())
-        .setSignature(signatures.sign(TokenBook.contentOf(fact.toByteString())))
+        .setSignature(runtime.signatures().sign(TokenBook.contentOf(fact.toByteString())))
         .build();
   }
 

@@ -29,6 +29,7 @@ import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.rules.Script;
 import dev.insitu.server.identity.Identities;
 import dev.insitu.transport.CertificateCheck;
+import dev.insitu.transport.CoordinatorSignatures;
 import dev.insitu.transport.HttpsCertificate;
 import dev.insitu.transport.Links;
 import java.io.IOException;
@@ -65,6 +66,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final Links links;
   private final Identities identities;
   private final Reloaded<CertificateCheck> certificate;
+  private final Reloaded<CoordinatorSignatures> signatures;
   private final Optional<Reloaded<HttpsCertificate>> httpsCertificate;
 
   private final EventLoopWatchdog watchdog;
@@ -99,6 +101,7 @@ public final class NodeRuntime implements AutoCloseable {
             later -> core.execute(() -> reconfigure(later)),
             core.end()::completeExceptionally);
     this.links = new Links(config, core, this::receive, this::intercept);
+    this.signatures = CoordinatorSignatures.follow(config.tls(), this::topology);
     this.identities = new Identities(this);
     this.watchdog = new EventLoopWatchdog(core);
     ClockFile file = new ClockFile(config.data().resolve("clock"));
@@ -392,6 +395,11 @@ public final class NodeRuntime implements AutoCloseable {
     return core;
   }
 
+  /** Under the key and the authorities that this node's files have now. */
+  public CoordinatorSignatures signatures() {
+    return signatures.get();
+  }
+
   public Identities identities() {
     return identities;
   }
@@ -431,6 +439,7 @@ public final class NodeRuntime implements AutoCloseable {
     configThread.close();
     identities.close();
     certificate.close();
+    signatures.close();
     httpsCertificate.ifPresent(Reloaded::close);
     watchdog.close();
     clockCheckpointer.close();
