@@ -13,11 +13,18 @@ A shard that has caught up with a checkpoint of over 20 s gets a new one within 
 
 To order only the replay that way was not enough: it ran ahead of the snapshots, and the last four shards never ended.
 
+## A site that was away
+If the checkpoint named a site that had since returned, each shard was replayed a second time, and only after the first replay of all. Fifty owners in a row moved no checkpoint (`soDoTheyIfASiteWasAwayWhenItBegan`).
+
+The second replay is needless if the first goes as far back, and the site is never absent from it (`ShardProgress`). That alone changed nothing in the test, as no owner got to write a checkpoint that old.
+So the owner of a stuck shard also moves the beat back to each laggard's, if that at most doubles the replay (`StuckCheckpoints`). The longer the owners are stuck, the longer the outage that this covers.
+Every shard then had its checkpoint after about ten more owners. `tools/recovery.pml` does not model either step. [The proof](../docs/proof.md#the-checkpoint) does.
+
 ## Cost
-Such a load keeps fewer workers busy, and names its suspects half as fast. That also holds after an outage of all coordinators of over three minutes. We have not measured it at the full size.
+A stuck load can replay twice as much, and does so in vain if the site is still away.
+It also keeps fewer workers busy, and names its suspects half as fast. That also holds after an outage of all coordinators of over three minutes. We have not measured it at the full size.
 
 ## What is left
 An owner must live for 7 s and the load of one shard. For the first three minutes, quick takeovers can still leave the same matches waiting.
 
-If the checkpoint names a site that has since returned, each shard is replayed a second time, and only after the first replay of all. Owners that do not live as long still move no checkpoint (`soDoTheyIfASiteWasAwayWhenItBegan`, which is expected to fail).
-The second replay seems needless once the checkpoint's own beat is as old as that site's. We have not proved that.
+After an outage of a site, they can do so for as long as that outage had lasted.

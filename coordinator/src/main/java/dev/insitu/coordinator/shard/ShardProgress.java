@@ -42,6 +42,12 @@ final class ShardProgress {
   private final Map<SiteId, Long> owedSinceBeat = new LinkedHashMap<>();
   private final Set<SiteId> inherited = new HashSet<>();
 
+  /**
+   * Those of the inherited debts that the replay from the checkpoint pays, since it reaches as far
+   * back and their sites have never been absent from it.
+   */
+  private final Set<SiteId> paidByFirstReplay = new HashSet<>();
+
   /** The sites for whose return all others are to replay, or are replaying. */
   private final Set<SiteId> returned = new LinkedHashSet<>();
 
@@ -68,6 +74,9 @@ final class ShardProgress {
               if (site != null) {
                 owedSinceBeat.put(site, beat);
                 inherited.add(site);
+                if (beat >= start.beat()) {
+                  paidByFirstReplay.add(site);
+                }
               }
             });
   }
@@ -81,6 +90,7 @@ final class ShardProgress {
         sites.unheard().stream()
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
             .toList();
+    absent.forEach(paidByFirstReplay::remove);
     boolean isSame = absent.equals(before);
     if (!isSame && !before.containsAll(absent)) {
       owedToAllBeat = OpenKey.NO_BEAT;
@@ -95,8 +105,11 @@ final class ShardProgress {
   /** Returns whether the site is owed nothing more. */
   private boolean pay(SiteId site, long sinceBeat, ShardBatch.Sites sites) {
     SitePosition position = sites.positions().get(site.seat());
+    boolean isScanning = Shards.contains(sites.loading() | sites.replaying(), shard);
     if (!position.heard() || Shards.contains(position.recovering(), shard)) {
       return false;
+    } else if (paidByFirstReplay.contains(site)) {
+      return !isScanning && paidByFirstReplay.remove(site) && inherited.remove(site);
     } else if (inherited.remove(site)) {
       returned.add(site);
       askForReplay(sinceBeat, site);
@@ -106,7 +119,7 @@ final class ShardProgress {
       return true;
     }
     returned.add(site);
-    if (Shards.contains(sites.loading() | sites.replaying(), shard)) {
+    if (isScanning) {
       owesReplay = true;
       return false;
     }

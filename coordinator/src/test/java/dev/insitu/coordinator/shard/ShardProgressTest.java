@@ -147,6 +147,28 @@ class ShardProgressTest {
     assertThat(output).isEmpty();
   }
 
+  @Test
+  void theFirstReplayPaysADebtThatIsNoOlderThanTheCheckpoint() {
+    progress = startFrom(new Checkpoint(Shards.ALL, 40, Map.of("s0", 40L), List.of()));
+    progress.update(HEARD);
+    assertThat(checkpoint().laggards()).isEqualTo(Map.of("s0", 40L));
+
+    progress.update(LOADED);
+    assertThat(checkpoint().laggards()).isEmpty();
+    assertThat(output).isEmpty();
+  }
+
+  @Test
+  void butNotIfTheSiteWasAbsentFromThatReplay() {
+    progress = startFrom(new Checkpoint(Shards.ALL, 40, Map.of("s0", 40L), List.of()));
+    progress.update(ABSENT);
+    progress.update(HEARD);
+    progress.update(LOADED);
+
+    assertThat(output)
+        .containsExactly(new ShardOutput.Replay(0, 40, SITE), new ShardOutput.Replay(0, 40, null));
+  }
+
   /** The site does at once, and stays a laggard until all have been asked. */
   private void assertTheNextOwnerReplaysFrom(long beat) {
     progress = startFrom(checkpoint());

@@ -8,14 +8,12 @@ import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No owner lives for as long as one pass of its replay takes, since the pages are tiny. */
 @Tag("slow")
@@ -35,16 +33,12 @@ class ShortLivedOwnersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each shard is then replayed twice, and the second time only after all the others.",
-      withExceptions = KnownBug.class)
   void soDoTheyIfASiteWasAwayWhenItBegan() {
     stage.cut("s2");
     stage.pass(25_000);
     stage.heal("s2");
 
-    long shards = shardsLeftBehind(120, 10_000);
-    KnownBug.breaks(() -> assertThat(shards).isZero());
+    assertThat(shardsLeftBehind(120, 10_000)).isZero();
   }
 
   private long shardsLeftBehind(int matches, long lifeMs) {
