@@ -22,8 +22,12 @@ The rescan also passed over a key that only the last owner had evaluated, althou
 The rescan for a risen allowance now weighs such keys by what is there, and has those that are in doubt looked up. `RisingAllowanceTest.soIsAKeyThatOnlyTheLastOwnerKnew` shows it.
 That costs a lookup for each such key. The rescan asks for none while 128 are under way in its shard, and leaves the other keys to its second pass.
 
+## A key that no snapshot had brought
+Such a key was unknown to the new owner, so its alert waited for the end of the load (`RisingAllowanceTest.soIsAKeyThatNoSnapshotHasBroughtYet`).
+But every coordinator applies the log of sent events, and now counts them by slot (`PushedSlots`). At the first rise in a load, each shard has its 16 busiest slots looked up, and weighs their keys as they come (`LookupHints`).
+That costs 2 MB of heap at each coordinator, and up to 1,024 lookups in a load. No message is added.
+
 ## Still open
-A key that came near a hit before a takeover, and of which no site has spoken since, is unknown to the new owner until a snapshot brings it. If a site raises its allowance
-before that, and a light event there completes the match, the alert waits for the end of the load. `RisingAllowanceTest.soIsAKeyThatNoSnapshotHasBroughtYet` is expected to fail.
-A fix would keep sites from raising their allowances while any owner loads, which needs a new message.
-Or the owner could have the sites name the heavy keys of the last window, as they name suspects. In a storm that is nearly as much work as the snapshots, and the keys that it opens must not hold the checkpoints back. Neither was built.
+The alert still waits for the load if the key is near a hit by its claims alone, if 16 others of its shard have had more events sent, or if lookups are rationed.
+`RisingAllowanceTest.soIsOneAmongManyBusierKeys` is expected to fail.
+A whole fix would keep sites from raising their allowances while any owner loads. That needs a new message, and a site that is flooded with new keys would then claim them all during the load. It was not built.

@@ -6,20 +6,31 @@ import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.message.SentCommands.Block;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 
 /**
- * The slots of the keys that sites have lately sent events of. Every coordinator notes them as it
- * applies the log, so a successor knows which first claims may complete a match. They only order
- * its lookups, and are not stored. Safe for concurrent use.
+ * The slots of the keys that sites have lately sent events of, and about how many. Every
+ * coordinator notes them as it applies the log, so a successor knows which keys may be near a hit.
+ * They only order its lookups, and are not stored. Safe for concurrent use.
  */
 public final class PushedSlots {
   private static final double RECENT_BEATS = 10;
 
+  /** So many neighbours share a count, which makes all of them 2 MB. */
+  private static final int SLOTS_PER_COUNT = 8;
+
+  /** A count that has come so far stands for any greater one. */
+  static final int MOST_PUSHES = Byte.MAX_VALUE;
+
   private final CatalogState catalog;
+  private final byte[] counts = new byte[Slots.END / SLOTS_PER_COUNT];
   private double recentEvents;
   private long lastBeat;
   private long catalogVersion = -1;
@@ -34,6 +45,23 @@ public final class PushedSlots {
 
   public synchronized boolean contains(int slot) {
     return newer.get(slot) || older.get(slot);
+  }
+
+  /** About how many events of the slot's keys were sent in the last window or two. */
+  synchronized int pushes(int slot) {
+    return contains(slot) ? Math.max(1, counts[slot / SLOTS_PER_COUNT]) : 0;
+  }
+
+  /** Those of a shard's slots that have had the most events, the busiest first. */
+  public IntList busiest(int shard, int most) {
+    LongList ranked = new LongArrayList();
+    int first = Slots.firstOf(shard);
+    synchronized (this) {
+      BitSet own = newer.get(first, Slots.firstOf(shard + 1));
+      own.or(older.get(first, Slots.firstOf(shard + 1)));
+      own.stream().forEach(i -> ranked.add((long) -pushes(first + i) << Integer.SIZE | first + i));
+    }
+    return IntArrayList.toList(ranked.longStream().sorted().limit(most).mapToInt(it -> (int) it));
   }
 
   /** About how many events the sites have lately sent in each beat. */
@@ -54,7 +82,13 @@ public final class PushedSlots {
               .filter(keying -> keying.isPlain() && seen.add(keying.relevance))
               .toList();
     }
-    keyings.forEach(keying -> keying.forEachKey(block, key -> newer.set(Slots.of(key))));
+    keyings.forEach(keying -> keying.forEachKey(block, key -> note(Slots.of(key))));
+  }
+
+  private void note(int slot) {
+    newer.set(slot);
+    int index = slot / SLOTS_PER_COUNT;
+    counts[index] = (byte) Math.min(MOST_PUSHES, counts[index] + 1);
   }
 
   /** A slot is kept for one window at least, and for about two at most. */
@@ -63,6 +97,9 @@ public final class PushedSlots {
       agedMs = nowMs;
       older = newer;
       newer = new BitSet();
+      for (int i = 0; i < counts.length; i++) {
+        counts[i] = (byte) (counts[i] / 2);
+      }
     }
   }
 }

@@ -72,7 +72,12 @@ final class DeferredClaims {
 
   /** Notes that a key has been weighed without all that the sites have said of it. */
   void addKey(String key, Span ends) {
-    slots.set(Slots.of(key) % SLOTS);
+    addSlot(Slots.of(key), ends);
+  }
+
+  /** Has the slot's keys weighed for these ends whenever a site restates one. */
+  void addSlot(int slot, Span ends) {
+    slots.set(slot % SLOTS);
     fromMs = Math.min(fromMs, ends.firstMs());
   }
 

@@ -126,6 +126,10 @@ public final class KeyCoverage {
     return !lookedUp.isEmpty() && lookedUp.contains(Slots.of(key));
   }
 
+  boolean wasLookedUp(int slot) {
+    return lookedUp.contains(slot);
+  }
+
   /**
    * Notes that the replay names a key, and returns whether it has reopened those ends before. Each
    * of a key's sites names it in each pass, and one evaluation does for them all.

@@ -19,8 +19,8 @@ import org.jspecify.annotations.Nullable;
  * they take turns. So a rule that joins neither sets back the pass of another nor waits for it.
  *
  * <p>While the sites' snapshots are loading, a pass visits the keys that have been looked up. One
- * for a risen allowance also has those looked up that the snapshots so far show to be near a hit.
- * It is made again once all keys are there.
+ * for a risen allowance also has those looked up that the snapshots so far show to be near a hit,
+ * and those of which the log has the most events. It is made again once all keys are there.
  */
 final class Rescans {
   /**
@@ -119,6 +119,7 @@ final class Rescans {
   }
 
   private final Map<Integer, LaneState> lanes;
+  private final LookupHints hints;
 
   /** In the order of their next turns. */
   private final Map<RescanRequest.Scope, Pass> passes = new LinkedHashMap<>();
@@ -128,8 +129,9 @@ final class Rescans {
   /** It serves for all passes that may have run without an absent site's keys. */
   private @Nullable RescanRequest lackingASite;
 
-  Rescans(Map<Integer, LaneState> lanes) {
+  Rescans(Map<Integer, LaneState> lanes, LookupHints hints) {
     this.lanes = lanes;
+    this.hints = hints;
   }
 
   /** An unfinished pass of the same scope starts anew. */
@@ -138,7 +140,11 @@ final class Rescans {
         new RescanRequest(RescanRequest.Scope.ALL_RULES, request.fromMs(), request.sinceBeat());
     lackingASite = lackingASite == null ? ofAll : ofAll.merge(lackingASite);
     Pass before = passes.get(request.scope());
-    passes.put(request.scope(), new Pass(before == null ? request : request.merge(before.request)));
+    Pass pass = new Pass(before == null ? request : request.merge(before.request));
+    passes.put(request.scope(), pass);
+    if (pass.looksUp) {
+      hints.onRisenAllowance(Span.from(request.fromMs()));
+    }
     scopes = List.copyOf(passes.keySet());
   }
 

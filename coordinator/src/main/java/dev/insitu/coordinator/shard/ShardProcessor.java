@@ -63,7 +63,7 @@ final class ShardProcessor {
   private final Map<Integer, LaneEvaluator> evaluators = new TreeMap<>();
   private final Map<String, Long> workByRule = new HashMap<>();
 
-  private final Rescans rescans = new Rescans(lanes);
+  private final Rescans rescans;
   private final OwedReplay owedReplay;
   private final SentRecorder recorder;
   private final AbsentKeyScan absentScan;
@@ -104,6 +104,7 @@ final class ShardProcessor {
     this.mailbox = mailbox;
     this.inherited = new InheritedWindows(lanes.values(), environment, start);
     this.coverage = new KeyCoverage(environment.output());
+    this.rescans = new Rescans(lanes, new LookupHints(id, environment, coverage));
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
     this.recorder = new SentRecorder(id, environment, lanes.values(), start);
     this.revisions = Revisions.ofShard(id, lanes.values(), environment, mailbox);

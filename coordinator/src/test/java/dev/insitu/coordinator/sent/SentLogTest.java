@@ -167,6 +167,31 @@ class SentLogTest {
     assertThat(log.state.sent().pushedSlots().contains(Slots.of("+1"))).isFalse();
   }
 
+  @Test
+  void aSlotsPushesAreCountedAndFade() {
+    PushedSlots slots = log.state.sent().pushedSlots();
+    int busy = Slots.of("+1");
+    String neighbour =
+        IntStream.range(2, 10_000)
+            .mapToObj(i -> "+" + i)
+            .filter(key -> Slots.shardOf(Slots.of(key)) == Slots.shardOf(busy))
+            .findFirst()
+            .orElseThrow();
+    log.apply(settled(10_000_000), block("s0", neighbour, 10_000_000));
+    for (int event = 0; event < 2 * PushedSlots.MOST_PUSHES; event++) {
+      log.apply(block("s0", "+1", 10_000_000 + event));
+    }
+
+    assertThat(slots.pushes(busy)).isEqualTo(PushedSlots.MOST_PUSHES);
+    assertThat(slots.busiest(Slots.shardOf(busy), 3).toIntArray())
+        .containsExactly(busy, Slots.of(neighbour));
+    assertThat(slots.busiest(Slots.shardOf(busy), 1).toIntArray()).containsExactly(busy);
+    log.apply(settled(10_000_000 + WITHIN_MS));
+    assertThat(slots.pushes(busy)).isEqualTo(PushedSlots.MOST_PUSHES / 2);
+    log.apply(settled(10_000_000 + 2 * WITHIN_MS));
+    assertThat(slots.pushes(busy)).isZero();
+  }
+
   private static List<IndexView.Followed> chunksWith(IndexView view, String key) {
     return view.chunksWith(SentIndex.tagOf(Shards.hash(key)));
   }

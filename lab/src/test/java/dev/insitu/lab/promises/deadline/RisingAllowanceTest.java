@@ -10,6 +10,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -46,13 +47,33 @@ class RisingAllowanceTest {
 
   /** Its calls are at the site whose snapshot is slow. */
   @Test
-  @ExpectedToFail(
-      value = "The new owner knows nothing of the key until the snapshot brings it.",
-      withExceptions = AssertionError.class)
   void soIsAKeyThatNoSnapshotHasBroughtYet() {
     takeOver(() -> stage.call("s1", 2, 0.774));
 
     assertALightCallCompletesTheMatch();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the keys with the most sent events are looked up.",
+      withExceptions = KnownBug.class)
+  void soIsOneAmongManyBusierKeys() {
+    List<String> busier =
+        IntStream.iterate(0, i -> i + 1)
+            .mapToObj(i -> "+386" + i)
+            .filter(key -> Shards.of(key) == Shards.of("+1"))
+            .limit(20)
+            .toList();
+    takeOver(
+        () -> {
+          stage.call("s1", 2, 0.774);
+          for (int call = 0; call < 3; call++) {
+            stage.save("s1", busier, 0.55, nowMs());
+          }
+        });
+
+    List<Command.Alert> inTime = alertsInTimeAfterALightCall();
+    KnownBug.breaks(() -> assertThat(inTime).hasSize(1));
   }
 
   private void takeOver(Runnable before) {
@@ -72,6 +93,10 @@ class RisingAllowanceTest {
   }
 
   private void assertALightCallCompletesTheMatch() {
+    assertThat(alertsInTimeAfterALightCall()).hasSize(1);
+  }
+
+  private List<Command.Alert> alertsInTimeAfterALightCall() {
     stage.world.fabric.tap(
         (atMs, from, to, message) ->
             allows |=
@@ -93,7 +118,7 @@ class RisingAllowanceTest {
       throw new IllegalStateException(
           "allows: %s, loading: %s, alerts: %s".formatted(allows, loading, stage.alerts()));
     }
-    assertThat(inTime).hasSize(1);
+    return inTime;
   }
 
   private static boolean allows(Statement statement) {
