@@ -7,6 +7,7 @@ import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -110,13 +111,14 @@ class PendingInAStormTest {
   @Test
   @ExpectedToFail(
       value = "The shards have yet to read reports that are seconds old.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void coordinatorsThatAreShortOfProcessorTimeAnswerTheListDuringACut() {
     if (answersDuringACut(6) == 0) {
       throw new IllegalStateException("faster coordinators don't answer either");
     }
 
-    assertThat(answersDuringACut(100)).as("answers to four questions in 20 s").isPositive();
+    int answers = answersDuringACut(100);
+    KnownBug.breaks(() -> assertThat(answers).as("answers to four questions in 20 s").isPositive());
   }
 
   private int answersDuringACut(int slowdown) {

@@ -20,6 +20,7 @@ import dev.insitu.rules.WorkBudget;
 import dev.insitu.site.WorkLimits;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -54,7 +55,7 @@ class ManyRulesTest {
   @Test
   @ExpectedToFail(
       value = "Beside 170 live rules, a site needs over a minute for twenty new ones.",
-      withExceptions = AssertionError.class)
+      withExceptions = KnownBug.class)
   void rulesThatArePutOneASecondDoNotLag() throws IOException {
     Stage stage =
         new Stage(
@@ -92,7 +93,8 @@ class ManyRulesTest {
       throw new IllegalStateException("not all rules are live, and " + taken + " were taken");
     }
 
-    assertThat(mostLagging).isZero();
+    int laggedAtOnce = mostLagging;
+    KnownBug.breaks(() -> assertThat(laggedAtOnce).isZero());
   }
 
   private static Map<String, NamedRule> named(Stage stage) {
