@@ -11,14 +11,14 @@ It was a known limit, with an expected failure in `WatchTest`. After the first f
 ## Fix
 
 `--watch` also logs its batches in the user's state folder, and each try at a parcel looks there for sendings of its file, with the code that `send` uses (`SentByHand`). A row is passed over only once its site has confirmed the key.
-The ledger keeps which rows were matched, so an equal row that comes later is another event. A lock makes the two take turns at a file (`FolderLock`).
+The ledger keeps which rows were matched, so an equal row that comes later is another event. A lock makes the two take turns (`FolderLock`). It is for the whole folder, as `WatchPropertyTest` showed that they may know one file by two names, and `send` takes it even before any follower has come.
 
 Without that folder, as on another machine, nothing can tell an old row of a changed file from a new one: a site knows batches by key, and has neither the columns that were left out nor the files that rows came from.
 
 ## Cost
 
-`--watch` takes one more digest, and 8 more bytes for 134 minutes, for each row. It waits while a file that it is reading is sent by hand.
+`--watch` takes one more digest, and 8 more bytes for 134 minutes, for each row. It waits while a file of its folder is sent by hand.
 
 ## Test
 
-`SendAndWatchTest`.
+`SendAndWatchTest` and `WatchPropertyTest`.

@@ -194,7 +194,7 @@ class SendAgainTest extends SendFixture {
   }
 
   @ParameterizedTest
-  @CsvSource({"20,1,false", "20,10,false", "12000,11980,false", "5,0,true", "12000,1,true"})
+  @CsvSource({"20,1,false", "12000,1,false", "5,0,true", "12000,1,true"})
   void aFileWithAnotherNameAndAnotherFirstRowIsSavedOnce(int rows, int removed, boolean shuffled)
       throws IOException {
     site.send(append("a.csv", HEADER + rows(0, rows)));
@@ -218,6 +218,18 @@ class SendAgainTest extends SendFixture {
     }
 
     assertThat(site.numbers()).hasSize(all);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"30,1", "10,300", "6000,1"})
+  void twoFilesThatShareAFloodAreBothSavedWhole(int floodRows, int repeats) throws IOException {
+    String flood = rows(0, floodRows).repeat(repeats);
+    int own = Math.max(20, floodRows / 5);
+    for (int first : List.of(10_000, 20_000)) {
+      site.send(append(first + ".csv", HEADER + rows(first, first + own) + flood));
+    }
+
+    assertThat(site.numbers()).hasSize(2 * (own + floodRows * repeats));
   }
 
   @Test

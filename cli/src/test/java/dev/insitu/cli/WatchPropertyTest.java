@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * A writer appends pieces of any size while its file is copied, renamed, compressed, truncated and
- * exported again, the stream gains columns, and the sender is stopped at any point.
+ * exported again or sent by hand, the stream gains columns, and the sender is stopped at any point.
  */
 class WatchPropertyTest extends SendFixture {
   private final List<String> bad = new ArrayList<>();
@@ -79,7 +79,7 @@ class WatchPropertyTest extends SendFixture {
   private void disturb(Random random) throws Exception {
     Path file = in.resolve(name);
     String other = "calls" + names++;
-    switch (random.nextInt(10)) {
+    switch (random.nextInt(12)) {
       case 0 -> Files.copy(file, in.resolve(other));
       case 1 -> {
         Files.move(file, in.resolve(other));
@@ -99,8 +99,25 @@ class WatchPropertyTest extends SendFixture {
       }
       case 5 -> site.addColumn("added" + names);
       case 6 -> watch(NEVER_SECONDS);
+      case 7 -> sendByHand(false);
+      case 8 -> {
+        // A request that a stopped sender has begun could arrive after the one that asks for it.
+        awaitRound();
+        stopWatching();
+        sendByHand(true);
+        watch(NEVER_SECONDS);
+      }
       default -> {}
     }
+  }
+
+  private void sendByHand(boolean isStopped) throws IOException {
+    write(unwritten.length());
+    Path file = in.resolve(name);
+    site.send(
+        "--rejects",
+        folder.resolve("by-hand"),
+        isStopped ? Files.copy(file, folder.resolve("copy" + names++)) : file);
   }
 
   private String finishFile() throws IOException {

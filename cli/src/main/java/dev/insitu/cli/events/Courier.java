@@ -203,12 +203,12 @@ final class Courier implements AutoCloseable {
       }
 
       @Override
-      public void onSending(String key, List<Destination.Held> batch) {
+      public void onSending(String key, List<Destination.Held> batch) throws IOException {
         shared.onSending(file, key, batch);
       }
 
       @Override
-      public void onSaved(String site, long rows) {
+      public void onSaved(String site, long rows) throws IOException {
         shared.onSaved(file, site);
       }
 

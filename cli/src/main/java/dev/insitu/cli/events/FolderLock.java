@@ -7,61 +7,75 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.channels.FileLock;
 import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes {@code send} and the followers of a folder take turns at each of its files, so that each
- * finds all of the other's batches in the logs. The system frees it if its holder dies.
+ * Makes {@code send} and the followers of a folder take turns at its files, under any names, so
+ * that each finds all of the other's batches in the logs. Senders of one kind share a turn. The
+ * system frees it if its holder dies.
+ *
+ * <p>Each folder has three bytes of one lock file: a door, and one that each kind holds.
  */
 final class FolderLock implements Closeable {
-  static final FolderLock NONE = new FolderLock(null);
+  static final FolderLock NONE = new FolderLock(null, false);
   static final String SUFFIX = ".lock";
 
-  private final @Nullable FileChannel channel;
+  private static final int BY_HAND = 1;
+  private static final int FOLLOWERS = 2;
 
-  private FolderLock(@Nullable FileChannel channel) {
+  private final @Nullable FileChannel channel;
+  private final boolean isFollowed;
+
+  private FolderLock(@Nullable FileChannel channel, boolean isFollowed) {
     this.channel = channel;
+    this.isFollowed = isFollowed;
   }
 
   /**
-   * Waits for the turn. A plain {@code send} needs none in a folder that nobody has followed.
+   * Waits for the turn.
    *
-   * @param locks the folder that has a lock file for each followed one
+   * @param locks the folder that has the lock file, and a mark for each followed folder
    */
   static FolderLock take(Path locks, Path file, boolean asFollower)
       throws IOException, InterruptedException {
     String folder = file.resolveSibling(".").toRealPath().toString();
-    Path lock = locks.resolve("%016x%s".formatted(Fingerprints.of(folder), SUFFIX));
-    if (!asFollower && !Files.exists(lock)) {
-      return NONE;
+    Path mark = locks.resolve("%016x%s".formatted(Fingerprints.of(folder), SUFFIX));
+    if (asFollower && !Files.exists(mark)) {
+      Files.write(mark, new byte[0]);
     }
-    FileChannel channel = FileChannel.open(lock, CREATE, READ, WRITE);
+    long door = Fingerprints.of(folder) >>> 4 << 2;
+    FileChannel channel = FileChannel.open(locks.resolve("turns" + SUFFIX), CREATE, READ, WRITE);
     try {
-      while (!lock(channel, Fingerprints.of(FileNames.of(file)) >>> 2, asFollower)) {
-        Thread.sleep(Courier.RETRY_PAUSE_MS);
-      }
-      return new FolderLock(channel);
+      FileLock entering = lock(channel, door, false);
+      lock(channel, door + (asFollower ? BY_HAND : FOLLOWERS), false).release();
+      lock(channel, door + (asFollower ? FOLLOWERS : BY_HAND), true);
+      entering.release();
+      return new FolderLock(channel, Files.exists(mark));
     } catch (IOException | InterruptedException failure) {
       channel.close();
       throw failure;
     }
   }
 
-  /** Java refuses to wait for another thread of the same process. */
-  private static boolean lock(FileChannel channel, long position, boolean shared)
-      throws IOException {
-    try {
-      return channel.lock(position, 1, shared).isValid();
-    } catch (OverlappingFileLockException heldHere) {
-      return false;
+  private static FileLock lock(FileChannel channel, long position, boolean shared)
+      throws IOException, InterruptedException {
+    while (true) {
+      try {
+        return channel.lock(position, 1, shared);
+      } catch (OverlappingFileLockException heldHere) {
+        // Java refuses to wait for another thread of the same process.
+        Thread.sleep(Courier.RETRY_PAUSE_MS);
+      }
     }
   }
 
-  boolean isHeld() {
-    return channel != null;
+  /** Whether any follower has had a turn in the file's folder. */
+  boolean isFollowed() {
+    return isFollowed;
   }
 
   @Override

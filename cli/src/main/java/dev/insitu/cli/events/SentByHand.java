@@ -40,9 +40,13 @@ final class SentByHand {
       rows.computeIfAbsent(row.site(), site -> new ArrayList<>()).add(asLogged(row));
       rowBefore = row.fingerprint();
     }
+    Bookmark end = parcel.bookmark();
+    long firstLine = end.place().lines() - end.loggedLines() + end.startLine();
+    boolean areFirst = parcel.rows().stream().anyMatch(row -> row.line() <= firstLine);
     for (Map.Entry<String, List<Held>> site : rows.entrySet()) {
       SentRows earlier = new SentRows(sent, path, top, sites, site.getKey());
-      earlier.goOnFrom(before.getOrDefault(site.getKey(), SentRows.Matches.NONE), site.getValue());
+      earlier.goOnFrom(
+          before.getOrDefault(site.getKey(), SentRows.Matches.NONE), site.getValue(), areFirst);
       bySite.put(site.getKey(), earlier);
     }
   }

@@ -163,21 +163,26 @@ final class SentFiles {
     sampleNewLogs();
   }
 
-  /** Waits until no follower is sending from this file, and learns what those have logged. */
+  /** Waits until no follower is sending from its folder, and learns what those have logged. */
   FolderLock turnToSend(Path file) throws IOException, InterruptedException {
-    if (folder == null || !Lines.isRereadable(file)) {
-      sampleNewLogs();
-      return FolderLock.NONE;
-    }
-    FolderLock turn = FolderLock.take(folder.resolve(FOLLOWERS), file, false);
-    if (turn.isHeld()) {
-      readAgain(folder.resolve(FOLLOWERS));
+    FolderLock turn = FolderLock.NONE;
+    if (folder != null && Lines.isRereadable(file)) {
+      try {
+        turn = FolderLock.take(folder.resolve(FOLLOWERS), file, false);
+      } catch (IOException hasNoLocks) {
+        // Only a follower needs them, and that warns of it.
+      }
+      if (turn.isFollowed()) {
+        readAgain(folder.resolve(FOLLOWERS));
+      }
     }
     sampleNewLogs();
     return turn;
   }
 
-  /** Waits until no plain {@code send} has this file. These must be the followers' logs. */
+  /**
+   * Waits until no plain {@code send} has a file of its folder. These must be the followers' logs.
+   */
   FolderLock turnToFollow(Path file) throws IOException, InterruptedException {
     return folder == null ? FolderLock.NONE : FolderLock.take(folder, file, true);
   }

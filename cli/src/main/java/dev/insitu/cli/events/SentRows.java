@@ -81,6 +81,7 @@ final class SentRows {
   private final LongSet sampleOfPath = new LongOpenHashSet();
 
   private boolean samePath;
+  private boolean isKnownOnlyByRows;
   private boolean hasBegun;
   private @Nullable BatchLog log;
 
@@ -106,6 +107,7 @@ final class SentRows {
       hasBegun = true;
       Held first = rows.get(0);
       recognize(rows, List.of(first));
+      adoptKin(rows);
       long text = Fingerprints.of(next.get(0).row().text());
       if (ofStream().stream()
           .anyMatch(it -> it.firstText() == text && it.firstRow() != first.fingerprint())) {
@@ -116,8 +118,12 @@ final class SentRows {
         log.nameSite(name);
       }
     }
-    adoptKin(rows);
     return samePath || ((isFirst || hasRowOfPath(rows)) && sharesMostRows(rows));
+  }
+
+  /** Whether it has taken the file for another, whose path and first row it does not share. */
+  boolean isKnownOnlyByRows() {
+    return isKnownOnlyByRows;
   }
 
   /** Whether it has seen a row with a time. From then on, those without are known too. */
@@ -126,11 +132,11 @@ final class SentRows {
   }
 
   /** In place of {@link #recognizesPath}, for rows from anywhere in a file. It logs nothing. */
-  void goOnFrom(Matches matches, List<Held> next) throws IOException {
+  void goOnFrom(Matches matches, List<Held> next, boolean areFirst) throws IOException {
     List<Held> rows = next.stream().filter(Held::isTelling).toList();
     before = matches;
     recognize(rows, List.of());
-    adoptKin(rows);
+    adoptKin(areFirst ? rows : List.of());
     if (samePath || sharesMostRows(rows)) {
       adoptPath();
     }
@@ -144,7 +150,10 @@ final class SentRows {
     return new Matches(Set.copyOf(adopted), rows);
   }
 
-  /** Those from its own path are left to {@link #sharesMostRows}, which asks for less. */
+  /**
+   * Takes the file's first rows. Sendings from its own path are left to {@link #sharesMostRows},
+   * which asks for less.
+   */
   private void adoptKin(List<Held> rows) throws IOException {
     long[] fingerprints = rows.stream().mapToLong(Held::fingerprint).toArray();
     for (long other : files.sourcesOfAny(fingerprints).toLongArray()) {
@@ -155,8 +164,9 @@ final class SentRows {
             batches.addAll(sending.log().entries());
           }
         }
-        if (new Kinship(fingerprints).holdsWith(batches)) {
+        if (Kinship.holds(fingerprints, batches)) {
           adopted.add(other);
+          isKnownOnlyByRows = true;
           batches.forEach(this::adopt);
         }
       }

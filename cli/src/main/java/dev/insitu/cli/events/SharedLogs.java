@@ -35,10 +35,10 @@ final class SharedLogs {
   }
 
   /**
-   * Waits until no {@code send} has the parcel's file. The follower does not need these logs
+   * Waits until no {@code send} has a file of the folder. The follower does not need these logs
    * itself, so it goes on without.
    */
-  synchronized FolderLock turnAt(Parcel parcel) throws InterruptedException {
+  synchronized FolderLock turnAt(Parcel parcel) throws IOException, InterruptedException {
     try {
       if (System.nanoTime() - renewalNanos >= 0) {
         renewalNanos = System.nanoTime() + RENEWAL.toNanos();
@@ -49,9 +49,6 @@ final class SharedLogs {
       noteUnendedRow(parcel);
       return own.turnToFollow(fileOf(parcel));
     } catch (IOException failure) {
-      if (Thread.interrupted()) {
-        throw new InterruptedException();
-      }
       goOnWithoutLogs(failure);
       return FolderLock.NONE;
     }
@@ -78,7 +75,7 @@ final class SharedLogs {
     return new SentByHand(parcel, SentFiles.pathOf(fileOf(parcel)), byHand, sites, before);
   }
 
-  synchronized void onSending(Bookmark file, String key, List<Held> batch) {
+  synchronized void onSending(Bookmark file, String key, List<Held> batch) throws IOException {
     try {
       BatchLog log = logs.get(file.start());
       if (log == null) {
@@ -94,7 +91,7 @@ final class SharedLogs {
     }
   }
 
-  synchronized void onSaved(Bookmark file, String site) {
+  synchronized void onSaved(Bookmark file, String site) throws IOException {
     BatchLog log = logs.get(file.start());
     try {
       if (log != null && !site.isEmpty()) {
@@ -105,7 +102,11 @@ final class SharedLogs {
     }
   }
 
-  private void goOnWithoutLogs(IOException failure) {
+  /** A sender that is being stopped must not send what it could not log. */
+  private void goOnWithoutLogs(IOException failure) throws IOException {
+    if (Thread.currentThread().isInterrupted()) {
+      throw failure;
+    }
     logs.clear();
     own = SentFiles.none();
     notes.accept(

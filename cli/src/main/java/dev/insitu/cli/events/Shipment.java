@@ -40,9 +40,9 @@ final class Shipment {
 
   /** Learns what became of the rows. */
   interface Listener {
-    default void onSaved(String site, long rows) {}
+    default void onSaved(String site, long rows) throws IOException {}
 
-    default void onSending(String key, List<Held> batch) {}
+    default void onSending(String key, List<Held> batch) throws IOException {}
 
     /** The positions of those that another sender has saved, among the rows that this has not. */
     default BitSet savedByOthers(String site, List<Row> rows)
@@ -78,6 +78,7 @@ final class Shipment {
   private long heldCharacters;
   private int heldRows;
   private boolean sentBefore;
+  private boolean hasToldOfKin;
   private @Nullable Lookahead lookahead;
 
   /**
@@ -184,6 +185,12 @@ final class Shipment {
 
   private BitSet findSaved(Destination to) throws IOException, InterruptedException {
     BitSet saved = to.sent.findSaved(to.rows);
+    if (to.sent.isKnownOnlyByRows() && !saved.isEmpty() && !hasToldOfKin) {
+      hasToldOfKin = true;
+      notes.accept(
+          "warning: %s has nearly the same rows as another file that was sent, so those are not saved again"
+              .formatted(source));
+    }
     int[] rest = IntStream.range(0, to.rows.size()).filter(it -> !saved.get(it)).toArray();
     listener.savedByOthers(to.site, Arrays.stream(rest).mapToObj(to::row).toList()).stream()
         .forEach(position -> saved.set(rest[position]));
