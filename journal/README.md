@@ -208,6 +208,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A lost site's events exhausted the coordinators' heap](events-of-a-lost-site.md)
 - [Short rules that compiled to hundreds of megabytes](rules-that-compile-large.md)
 - [Kafka records that killed, blocked or stalled a site](kafka-backlogs.md)
+- [A backlog in many Kafka topics killed a site's members](backlogs-of-many-topics.md)
 - [Functions that cost far more than their price](price-of-functions.md)
 - [A full disk during a flush ended a coordinator](full-disk-in-a-flush.md)
 - [Rules that never went live stayed on disk for good](overtaken-puts.md)

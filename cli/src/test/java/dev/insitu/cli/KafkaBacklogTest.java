@@ -5,16 +5,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.insitu.api.routes.Seen;
+import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.FutureTask;
+import java.util.stream.DoubleStream;
 import java.util.stream.LongStream;
+import javax.management.JMException;
+import javax.management.MBeanServer;
+import javax.management.ObjectName;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -120,6 +126,42 @@ class KafkaBacklogTest extends KafkaFixture {
     copyRaised("far", after);
 
     assertThat(raisedTimesIn("far")).doesNotHaveDuplicates().hasSize(1500 + 100);
+  }
+
+  @Test
+  void oneOfManySourcesFetchesItsBacklogInSmallParts() throws Exception {
+    broker.create("shared");
+    sources = 50_000;
+    DoubleSummaryStatistics fetchBytes = new DoubleSummaryStatistics();
+    onSave = () -> largestFetchesOf("shared").filter(Double::isFinite).forEach(fetchBytes);
+    readRecords(
+        "shared",
+        "none",
+        500,
+        n -> new ProducerRecord<>("shared", 0, null, event(n) + " ".repeat(2_000)));
+
+    assertThat(saved).hasSize(500);
+    assertThat(fetchBytes.getMax()).isBetween(2_000.0, 100_000.0);
+  }
+
+  /** As Kafka's client counts the bytes of the records in an answer. */
+  private static DoubleStream largestFetchesOf(String topic) {
+    MBeanServer beans = ManagementFactory.getPlatformMBeanServer();
+    DoubleStream.Builder sizes = DoubleStream.builder();
+    try {
+      for (ObjectName name :
+          beans.queryNames(
+              new ObjectName(
+                  "kafka.consumer:type=consumer-fetch-manager-metrics,topic=" + topic + ",*"),
+              null)) {
+        if (name.getKeyProperty("partition") == null) {
+          sizes.add((double) beans.getAttribute(name, "fetch-size-max"));
+        }
+      }
+    } catch (JMException failure) {
+      throw new IllegalStateException(failure);
+    }
+    return sizes.build();
   }
 
   @Test

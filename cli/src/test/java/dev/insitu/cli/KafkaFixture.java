@@ -40,6 +40,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -77,6 +78,8 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
   volatile long reachedMs;
   volatile String obstacle = "";
   int refused;
+  int sources = 1;
+  Runnable onSave = () -> {};
   long notedInLog;
   boolean catalogIsLatest = true;
   final List<String> losses = new ArrayList<>();
@@ -231,7 +234,10 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
     var kafka =
         new KafkaSettings(
             Map.of("bootstrap.servers", firstAddresses + broker.address),
-            List.of(source),
+            IntStream.range(0, sources)
+                .mapToObj(
+                    n -> n == 0 ? source : new KafkaSettings.Source("other" + n, "calls", "dead"))
+                .toList(),
             List.of());
     allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
     new KafkaSource(
@@ -248,6 +254,7 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
     long allocated = THREADS.getCurrentThreadAllocatedBytes();
     mostAllocatedForASave = Math.max(mostAllocatedForASave, allocated - allocatedAtLastSave);
     allocatedAtLastSave = allocated;
+    onSave.run();
     int count = batch.events().size();
     if (count > 500) {
       throw Problem.tooLarge("too large");

@@ -66,6 +66,7 @@ public final class KafkaSource implements Connector {
   private final Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks;
   private final CatalogCheck coordinators;
   private final ExtraFields extraFields;
+  private final FetchShare share;
 
   public KafkaSource(
       KafkaSettings kafka,
@@ -79,6 +80,7 @@ public final class KafkaSource implements Connector {
     this.savedBookmarks = savedBookmarks;
     this.coordinators = coordinators;
     this.extraFields = new ExtraFields(source);
+    this.share = FetchShare.ofOneAmong(kafka.sources().size());
   }
 
   @Override
@@ -106,7 +108,7 @@ public final class KafkaSource implements Connector {
       throws IOException, ExecutionException, InterruptedException {
     try (KafkaClients clients = KafkaClients.open(kafka, CONSUMER)) {
       Set<String> answered = ConcurrentHashMap.newKeySet();
-      TrimmedFetches.install(clients.consumer(), answered);
+      TrimmedFetches.install(clients.consumer(), answered, share);
       PartitionStarts starts =
           new PartitionStarts(
               clients, source.topic(), assignment, site.clusterMs(site.monotonicMs()));
@@ -187,9 +189,9 @@ public final class KafkaSource implements Connector {
    * Reads about a batch's worth. Kafka limits only the compressed size of what it fetches, so the
    * records are unpacked a few at a time and counted here.
    */
-  private static void fetch(KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs) {
+  private void fetch(KafkaClients clients, Map<TopicPartition, PartitionBacklog> backlogs) {
     long bytes = 0;
-    for (long waitMs = POLL_MS; bytes < PartitionBatch.MAX_BYTES; waitMs = 0) {
+    for (long waitMs = POLL_MS; bytes < share.bytesToUnpack(); waitMs = 0) {
       ConsumerRecords<byte[], byte[]> records = clients.consumer().poll(Duration.ofMillis(waitMs));
       if (records.isEmpty()) {
         return;

@@ -9,11 +9,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
+import org.apache.kafka.clients.ClientRequest;
 import org.apache.kafka.clients.ClientResponse;
 import org.apache.kafka.clients.KafkaClient;
 import org.apache.kafka.clients.Metadata;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.internals.SubscriptionState;
+import org.apache.kafka.common.Cluster;
 import org.apache.kafka.common.IsolationLevel;
 import org.apache.kafka.common.Node;
 import org.apache.kafka.common.TopicPartition;
@@ -21,13 +24,15 @@ import org.apache.kafka.common.Uuid;
 import org.apache.kafka.common.record.internal.DefaultRecordBatch;
 import org.apache.kafka.common.record.internal.RecordBatch;
 import org.apache.kafka.common.record.internal.Records;
+import org.apache.kafka.common.requests.FetchRequest;
 import org.apache.kafka.common.requests.FetchResponse;
 import org.apache.kafka.common.utils.internals.BufferSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Has a consumer unpack what it fetches with a {@link RecordTrimmer}. By itself it would allocate
- * whatever size a record unpacks to, and it has no setting or hook against that.
+ * whatever size a record unpacks to, and it has no setting or hook against that. It also keeps the
+ * fetches from all brokers together within a {@link FetchShare}.
  *
  * <p>So this reaches into the classic consumer of the release that we ship. With a release that is
  * built otherwise a source fails to start, and so do its tests.
@@ -40,12 +45,17 @@ final class TrimmedFetches {
    *
    * @param answered gets the id of a broker each time that it answers a fetch
    */
-  static void install(Consumer<?, ?> consumer, Set<String> answered) {
+  static void install(Consumer<?, ?> consumer, Set<String> answered, FetchShare share) {
     try {
       Object classic = field(consumer, "delegate").get(consumer);
       Object network = field(classic, "client").get(classic);
       Field client = field(network, "client");
-      client.set(network, trimming((KafkaClient) client.get(network), answered));
+      client.set(
+          network,
+          trimming(
+              (KafkaClient) client.get(network),
+              answered,
+              () -> share.bytesFromOneOf(leadersOf(consumer))));
     } catch (ReflectiveOperationException otherRelease) {
       throw new IllegalStateException("this release of Kafka's client is unknown", otherRelease);
     }
@@ -88,6 +98,14 @@ final class TrimmedFetches {
         : new Standing(position.offset, stableEnd, end);
   }
 
+  /** How many brokers lead the partitions of its topic. */
+  private static long leadersOf(Consumer<?, ?> consumer) {
+    Cluster cluster = ((Metadata) partOf(consumer, "metadata")).fetch();
+    return cluster.nodes().stream()
+        .filter(it -> !cluster.partitionsForNode(it.id()).isEmpty())
+        .count();
+  }
+
   private static Object partOf(Consumer<?, ?> consumer, String name) {
     try {
       Object classic = field(consumer, "delegate").get(consumer);
@@ -97,7 +115,8 @@ final class TrimmedFetches {
     }
   }
 
-  private static KafkaClient trimming(KafkaClient client, Set<String> answered)
+  private static KafkaClient trimming(
+      KafkaClient client, Set<String> answered, LongSupplier fetchBytes)
       throws ReflectiveOperationException {
     Handshakes handshakes = new Handshakes(client);
     return proxy(
@@ -105,6 +124,11 @@ final class TrimmedFetches {
         (self, method, arguments) -> {
           if (method.getName().equals("poll")) {
             arguments[0] = Math.min((long) arguments[0], Connector.POLL_MS);
+          } else if (method.getName().equals("send")
+              && ((ClientRequest) arguments[0]).requestBuilder()
+                  instanceof FetchRequest.Builder fetch) {
+            fetch.setMaxBytes(
+                (int) Math.min(fetchBytes.getAsLong(), (int) field(fetch, "maxBytes").get(fetch)));
           }
           Object result = call(client, method, arguments);
           // The consumer looks at a response only after this. Its callbacks can't be wrapped,
