@@ -44,7 +44,7 @@ import java.util.stream.Stream;
  */
 final class RuleChanges {
   /** Lets reachable sites hear of a change before it takes effect. */
-  private static final long NOTICE_MS = 2000;
+  private static final long NOTICE_MS = Time.NOTICE_MS;
 
   /** A put waits so long for other versions to end their preparation. */
   private static final long LONGEST_WAIT_MS = 4_000;
