@@ -20,6 +20,7 @@ import dev.insitu.site.report.Reporter;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -243,7 +244,8 @@ final class Leader {
         List.of(),
         Map.of(),
         ListAnchors.getDefaultInstance(),
-        List.of());
+        List.of(),
+        Optional.empty());
   }
 
   private void propose(Entry.Move move) {

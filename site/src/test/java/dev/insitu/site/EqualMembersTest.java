@@ -13,12 +13,20 @@ import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.protocol.proto.ListEdits;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import dev.insitu.site.archive.HeapStore;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.lane.RuleState;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Entry;
 import dev.insitu.site.log.EntryCodec;
 import dev.insitu.site.log.MissingStateException;
+import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.HeapPages;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,10 +47,19 @@ class EqualMembersTest {
           "CREATE RULE dear ON calls PARTITION BY caller WITHIN 6 HOURS WHERE premium HAVING COUNT(*) >= 500 WITH PROBABILITY >= 0.8;",
           "CREATE RULE far ON calls PARTITION BY caller WITHIN 3 DAYS WHERE callee > 1 HAVING COUNT(*) >= 500;");
 
+  /** A stream that has few events, or none. */
+  private static final Schema PAY = Script.parse("CREATE STREAM pay (card TEXT);").streams().get(0);
+
+  private static final List<Schema> STREAMS = List.of(SiteTest.SCRIPT.streams().get(0), PAY);
+  private static final String ON_PAY =
+      "CREATE RULE weekly ON pay PARTITION BY card WITHIN 7 DAYS HAVING COUNT(*) >= 500;";
+  private static final int CALLERS = 11;
+
   private final Map<String, LaneSpec> lanes = new TreeMap<>();
   private final HeapStore leadersArchives = new HeapStore();
   private final SiteTest.Harness leader =
       new SiteTest.Harness(FloodLimits.USUAL, new HeapPages(), leadersArchives, SiteTest.LANE);
+  private FeatureLevel level = FeatureLevel.V12;
   private int lastLane;
 
   /** A follower, with the snapshot that it made when it last trimmed its log. */
@@ -61,12 +78,29 @@ class EqualMembersTest {
     }
 
     void restart() {
+      site = newSite();
+      loadSnapshot();
+    }
+
+    /** It has kept running, so it indexes between the entries of its replay. */
+    void wake() {
+      if (applied < leader.site.trimIndex()) {
+        site.reset();
+        loadSnapshot();
+      }
+      for (; applied < leader.log.size(); applied++) {
+        site.apply(applied, leader.log.get(applied));
+        while (site.catchUp()) {}
+        site.inspect(Optional::of).ifPresent(EqualMembersTest::assertShowsOnlyClosedEvents);
+      }
+    }
+
+    private void loadSnapshot() {
       if (applied < leader.site.trimIndex()) {
         trimmedTo = (int) leader.site.trimIndex();
         snapshot.copyFrom(leadersArchives);
       }
       archives.copyFrom(snapshot);
-      site = newSite();
       applied = trimmedTo;
     }
 
@@ -96,11 +130,19 @@ class EqualMembersTest {
   @RepeatedTest(60)
   void restartsTrimsAndChangesOfRulesLeaveAllMembersEqual(RepetitionInfo seed) {
     SplittableRandom random = new SplittableRandom(seed.getCurrentRepetition());
+    SplittableRandom more = new SplittableRandom(-seed.getCurrentRepetition());
+    level = seed.getCurrentRepetition() % 5 == 0 ? FeatureLevel.V12 : FeatureLevel.NEWEST;
     List<Follower> followers = List.of(new Follower(), new Follower());
     RULES.forEach(this::putOrDelete);
     for (int step = 0; step < 400; step++) {
       if (random.nextInt(15) == 0) {
         putOrDelete(RULES.get(random.nextInt(RULES.size())));
+      }
+      if (more.nextInt(50) == 0) {
+        putOrDelete(ON_PAY);
+      }
+      if (more.nextInt(150) == 0) {
+        savePayment();
       }
       passStep(random.nextInt(1 + seed.getCurrentRepetition() % 6) == 0);
       for (Follower follower : followers) {
@@ -108,7 +150,11 @@ class EqualMembersTest {
           follower.downSteps = random.nextInt(1, 40);
         }
         if (follower.downSteps > 0 && --follower.downSteps == 0) {
-          follower.restart();
+          if (more.nextInt(3) == 0) {
+            follower.wake();
+          } else {
+            follower.restart();
+          }
         }
         if (follower.downSteps == 0) {
           follower.replay();
@@ -118,10 +164,43 @@ class EqualMembersTest {
               .isEqualTo(archivedBy(leader.site));
           assertThat(follower.site.read("calls", 0, 1000))
               .isEqualTo(leader.site.read("calls", 0, 1000));
+          if (level.allows(FeatureLevel.V13)) {
+            assertThat(keptFromBy(follower.site))
+                .as("step %d", step)
+                .isEqualTo(keptFromBy(leader.site));
+          }
         }
       }
     }
     assertThat(leader.site.trimIndex()).isPositive();
+  }
+
+  @Test
+  void belowLevel13ARestartedMemberTakesAnyStreamToHaveHadEvents() {
+    putOrDelete(RULES.get(0));
+    savePayment();
+    passSteps(80);
+    Follower follower = new Follower();
+    follower.restart();
+    follower.replay();
+    follower.indexAndTrim();
+
+    assertThat(stateOf(follower.site).store().keptFromMs(PAY))
+        .isGreaterThan(stateOf(leader.site).store().keptFromMs(PAY));
+  }
+
+  @Test
+  void aRestartedMemberKnowsThatAnAllowanceMayHaveChangedBeforeItsCheckpoint() {
+    putOrDelete(RULES.get(0));
+    passSteps(80);
+    Follower follower = new Follower();
+    follower.restart();
+    follower.replay();
+    follower.indexAndTrim();
+
+    RuleState rule = stateOf(follower.site).lanes().iterator().next().rules().get(0);
+    assertThat(rule.allowanceChangedFromMs(2 * STEP_MS)).isLessThanOrEqualTo(2 * STEP_MS);
+    assertThat(rule.allowanceChangedFromMs(leader.nowMs)).isEqualTo(Time.MAX_TIME);
   }
 
   @Test
@@ -161,6 +240,12 @@ class EqualMembersTest {
         .hasMessageContaining("the list barred");
   }
 
+  private void savePayment() {
+    Event payment = new Event(leader.nowMs, "s0", List.of(new Value.Text("k0")));
+    byte[] batch = BatchCodec.encode(new Batch(PAY, null, 0, List.of(payment)));
+    leader.append(leader.site.entryFor(List.of(batch), leader.nowMs));
+  }
+
   private void passSteps(int count) {
     for (int step = 0; step < count; step++) {
       passStep(true);
@@ -169,7 +254,8 @@ class EqualMembersTest {
 
   private void passStep(boolean withEvent) {
     if (withEvent) {
-      leader.append(leader.entry(null, SiteTest.call(leader.nowMs, "k" + leader.nowMs % 11, 0.5)));
+      leader.append(
+          leader.entry(null, SiteTest.call(leader.nowMs, "k" + leader.nowMs % CALLERS, 0.5)));
     }
     leader.pass(STEP_MS);
     while (leader.site.catchUp()) {}
@@ -184,15 +270,39 @@ class EqualMembersTest {
               ++lastLane, Plan.ADAPTIVE, List.of(member), new LaneSpec.Keep(rule, Time.MIN_TIME)));
     }
     leader.tell(
-        new Message.Catalog(
-                ++leader.catalogVersion, 0, SiteTest.SCRIPT.streams(), List.copyOf(lanes.values()))
-            .with(CatalogExtras.newBuilder().setLevel(FeatureLevel.V12.number()).build()));
+        new Message.Catalog(++leader.catalogVersion, 0, STREAMS, List.copyOf(lanes.values()))
+            .with(CatalogExtras.newBuilder().setLevel(level.number()).build()));
+  }
+
+  private static SiteState stateOf(Site member) {
+    return member.inspect(Optional::of).orElseThrow();
+  }
+
+  private static void assertShowsOnlyClosedEvents(SiteState state) {
+    for (LaneCache cache : state.lanes()) {
+      for (int caller = 0; caller < CALLERS; caller++) {
+        for (long seq : cache.index().newest("k" + caller, Time.MIN_TIME, 1)) {
+          assertThat(seq).as("the newest event of a key").isLessThan(state.closedSeq());
+        }
+      }
+    }
+  }
+
+  /** For each stream and each lane, the instant from which it says that it has all events. */
+  private static Map<String, Long> keptFromBy(Site member) {
+    SiteState state = stateOf(member);
+    Map<String, Long> kept = new TreeMap<>();
+    STREAMS.forEach(stream -> kept.put(stream.name(), state.store().keptFromMs(stream)));
+    state
+        .lanes()
+        .forEach(cache -> kept.put("lane " + cache.lane().id(), cache.store().keptFromMs()));
+    return kept;
   }
 
   /** By lane, the numbers of its events. */
   private static Map<Integer, List<Long>> archivedBy(Site member) {
     Map<Integer, List<Long>> held = new TreeMap<>();
-    for (LaneCache cache : member.inspect(state -> Optional.of(state.lanes())).orElseThrow()) {
+    for (LaneCache cache : stateOf(member).lanes()) {
       List<Long> seqs = new ArrayList<>();
       cache.store().scan(0, member.savedEvents(), Time.MAX_TIME, saved -> seqs.add(saved.seq()));
       held.put(cache.lane().id(), seqs);

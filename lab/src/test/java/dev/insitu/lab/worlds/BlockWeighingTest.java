@@ -19,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import net.jqwik.api.ForAll;
@@ -42,7 +43,7 @@ class BlockWeighingTest {
         trial.events().stream()
             .map(event -> new Event(event.time(), "s1", event.values()))
             .toList();
-    EventStore store = new EventStore("s1", new PagedLog(new HeapPages()), 0, 0, List.of());
+    EventStore store = new EventStore("s1", new PagedLog(new HeapPages()), 0, 0, Map.of());
     for (int from = 0, until; from < events.size(); from = until) {
       until = trial.random().nextInt(from, events.size()) + 1;
       store.add(BatchCodec.encode(new Batch(rows, null, 0, events.subList(from, until))), 0);

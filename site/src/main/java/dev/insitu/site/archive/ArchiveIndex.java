@@ -26,15 +26,21 @@ public final class ArchiveIndex implements EventIndex {
   private final LaneIndex recent;
   private final Archive archive;
   private final LongSupplier reportedSeq;
+  private final LongSupplier closedSeq;
   private long resumeSeq;
   private boolean built;
 
-  /** The filter has seen the events before {@code reportedSeq}. */
-  public ArchiveIndex(ArchivedEvents events, LaneIndex recent, LongSupplier reportedSeq) {
+  /**
+   * The filter has seen the events before {@code reportedSeq}. It shows none from {@code closedSeq}
+   * on, although the archive has some while it is ahead of a replay.
+   */
+  public ArchiveIndex(
+      ArchivedEvents events, LaneIndex recent, LongSupplier reportedSeq, LongSupplier closedSeq) {
     this.recent = recent;
     this.events = events;
     this.archive = events.archive;
     this.reportedSeq = reportedSeq;
+    this.closedSeq = closedSeq;
   }
 
   @Override
@@ -126,12 +132,16 @@ public final class ArchiveIndex implements EventIndex {
 
   @Override
   public LongList numbered(String key, long fromSeq, long untilSeq) {
-    return events.reader.all(key, Math.max(fromSeq, firstSeq()), untilSeq);
+    return events.reader.all(key, Math.max(fromSeq, firstSeq()), closed(untilSeq));
   }
 
   @Override
   public LongList before(String key, long fromSeq, long untilSeq, int most) {
-    return events.reader.before(key, Math.max(fromSeq, firstSeq()), untilSeq, most);
+    return events.reader.before(key, Math.max(fromSeq, firstSeq()), closed(untilSeq), most);
+  }
+
+  private long closed(long untilSeq) {
+    return Math.min(untilSeq, closedSeq.getAsLong());
   }
 
   @Override

@@ -120,8 +120,9 @@ public final class ArchivedEvents implements LaneEvents {
     return left < 0 || recent.exceed(inStore, left);
   }
 
+  /** In a replay, the archive and the histories also have events that the store has yet to get. */
   private boolean isRecent(long seq) {
-    return seq >= recent.firstSeq() && seq >= firstSeq();
+    return seq >= recent.firstSeq() && seq < recent.nextSeq() && seq >= firstSeq();
   }
 
   private byte @Nullable [] row(long seq) {

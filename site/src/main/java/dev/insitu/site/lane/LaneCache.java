@@ -86,7 +86,7 @@ public final class LaneCache {
     } else {
       ArchivedEvents events = new ArchivedEvents(archives, lane, site.catalog(), site.closedMs());
       this.store = events;
-      this.index = new ArchiveIndex(events, recent, site::reportedSeq);
+      this.index = new ArchiveIndex(events, recent, site::reportedSeq, site::closedSeq);
       this.histories = new StoredHistories(archives, lane.id(), store, index, site.closedMs());
     }
     this.floods = new FloodingKeys(site.floodLimits(), lane.plan());

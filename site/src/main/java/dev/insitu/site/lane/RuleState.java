@@ -149,6 +149,11 @@ public final class RuleState {
     keptFromMs = given.keptFromMs();
   }
 
+  /** Its allowance is known from a checkpoint, and so may have changed at any time until then. */
+  public void markCarried(long checkpointMs) {
+    allowedMs = isOpen() ? checkpointMs : allowedMs;
+  }
+
   /** The first window end that the allowances announced since this instant bear on, if any. */
   public long allowanceChangedFromMs(long sinceMs) {
     if (isOpen() && openedMs >= sinceMs && rule.joinsRunningLane()) {

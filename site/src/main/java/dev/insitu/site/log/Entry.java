@@ -6,8 +6,10 @@ import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.site.admission.Charge;
 import dev.insitu.site.archive.ArchiveSample;
+import dev.insitu.site.store.LastBatches;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** What a site's log holds. */
 public sealed interface Entry {
@@ -89,6 +91,7 @@ public sealed interface Entry {
    * @param confirmedMs the instant of the last {@link Confirm}, or {@code Time.MAX_TIME}
    * @param lists the earlier entries that such a replay needs
    * @param archived some events of each archive in use, since level 12
+   * @param lastBatches see {@code EventStore#lastSaved}. Below level 13 the log does not say.
    */
   record Checkpoint(
       long step,
@@ -104,6 +107,7 @@ public sealed interface Entry {
       List<Statement> allowances,
       Map<String, Long> bookmarks,
       ListAnchors lists,
-      List<ArchiveSample> archived)
+      List<ArchiveSample> archived,
+      Optional<Map<String, LastBatches.Last>> lastBatches)
       implements Move {}
 }

@@ -13,9 +13,11 @@ import dev.insitu.protocol.proto.SiteEntryBody;
 import dev.insitu.site.admission.Charge;
 import dev.insitu.site.admission.Load;
 import dev.insitu.site.archive.ArchiveSample;
+import dev.insitu.site.store.LastBatches;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,11 @@ public final class EntryCodec {
 
   /** Comes before a checkpoint of a site that has archives. */
   private static final int ARCHIVE_SAMPLES = 13;
+
+  // Since level 13.
+
+  /** Comes before a checkpoint. */
+  private static final int LAST_BATCHES = 14;
 
   private EntryCodec() {}
 
@@ -95,6 +102,7 @@ public final class EntryCodec {
         begin(out, ARCHIVE_SAMPLES, 0);
         out.writeList(checkpoint.archived(), item -> writeSample(out, item));
       }
+      checkpoint.lastBatches().ifPresent(byStream -> writeLastBatches(out, byStream));
       begin(out, CHECKPOINT, checkpoint.step());
       out.writeSignedLong(checkpoint.incarnation().sinceMs());
       out.writeSignedLong(checkpoint.incarnation().lostFromMs());
@@ -119,10 +127,15 @@ public final class EntryCodec {
   }
 
   public static Entry decode(byte[] bytes) {
-    return read(new ByteReader(bytes), ListAnchors.getDefaultInstance(), List.of());
+    return read(
+        new ByteReader(bytes), ListAnchors.getDefaultInstance(), List.of(), Optional.empty());
   }
 
-  private static Entry read(ByteReader in, ListAnchors anchors, List<ArchiveSample> archived) {
+  private static Entry read(
+      ByteReader in,
+      ListAnchors anchors,
+      List<ArchiveSample> archived,
+      Optional<Map<String, LastBatches.Last>> lastBatches) {
     int type = (int) in.readVarLong();
     long step = in.readSignedLong();
     return switch (type) {
@@ -148,10 +161,12 @@ public final class EntryCodec {
       case RESUME -> new Entry.Resume(step, readDoubt(in));
       case AT_LEVEL -> {
         FeatureLevel.of(step);
-        yield read(in, anchors, archived);
+        yield read(in, anchors, archived, lastBatches);
       }
-      case LIST_ANCHORS -> read(in, Protos.parse(ListAnchors.parser(), in.readBytes()), archived);
-      case ARCHIVE_SAMPLES -> read(in, anchors, in.readList(() -> readSample(in)));
+      case LIST_ANCHORS ->
+          read(in, Protos.parse(ListAnchors.parser(), in.readBytes()), archived, lastBatches);
+      case ARCHIVE_SAMPLES -> read(in, anchors, in.readList(() -> readSample(in)), lastBatches);
+      case LAST_BATCHES -> read(in, anchors, archived, Optional.of(readLastBatches(in)));
       case ENVELOPE -> readEnvelope(in);
       case SEAL -> new Entry.Seal(step);
       case CHECKPOINT ->
@@ -169,7 +184,8 @@ public final class EntryCodec {
               in.readList(() -> Plain.readStatement(in)),
               readBookmarks(in),
               anchors,
-              archived);
+              archived,
+              lastBatches);
       default -> throw new UnknownFormatException("entries of kind " + type + " in a site's log");
     };
   }
@@ -225,6 +241,25 @@ public final class EntryCodec {
 
   private static ArchiveSample readSample(ByteReader in) {
     return new ArchiveSample(in.readSignedLong(), in.readVarLong(), in.readSignedLong());
+  }
+
+  private static void writeLastBatches(ByteWriter out, Map<String, LastBatches.Last> byStream) {
+    begin(out, LAST_BATCHES, 0);
+    out.writeVarLong(byStream.size());
+    byStream.forEach(
+        (stream, last) -> {
+          out.writeString(stream);
+          out.writeSignedLong(last.agedFromMs());
+          out.writeSignedLong(last.datedBeforeMs());
+        });
+  }
+
+  private static Map<String, LastBatches.Last> readLastBatches(ByteReader in) {
+    Map<String, LastBatches.Last> byStream = new TreeMap<>();
+    for (int left = in.readCount(); left > 0; left--) {
+      byStream.put(in.readString(), new LastBatches.Last(in.readSignedLong(), in.readSignedLong()));
+    }
+    return byStream;
   }
 
   private static void writeDoubt(ByteWriter out, RollbackCheck.Doubt doubt) {

@@ -24,6 +24,7 @@ import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.report.ReportBuffer;
 import dev.insitu.site.store.EventStore;
+import dev.insitu.site.store.LastBatches;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
@@ -106,7 +107,14 @@ public final class SiteState {
     this.topology = topology;
 
     this.store =
-        new EventStore(site, tape, start.nextSeq(), start.savedAtMs(), start.catalog().streams());
+        new EventStore(
+            site,
+            tape,
+            start.nextSeq(),
+            start.savedAtMs(),
+            start
+                .lastBatches()
+                .orElseGet(() -> LastBatches.ofAny(start.catalog().streams(), start.savedAtMs())));
     store.answerFrom(lists);
     this.archives = new Archives(site, archived, store, start.step());
     this.indexer = new Indexer(this);
@@ -124,6 +132,7 @@ public final class SiteState {
     this.reportedSeq = start.nextSeq();
     adopt(start.catalog(), compiler.compile(start.catalog()));
     start.allowances().forEach(this::apply);
+    lanes().forEach(cache -> cache.rules().forEach(rule -> rule.markCarried(closedMs())));
     apply(start);
   }
 
@@ -283,7 +292,10 @@ public final class SiteState {
         allowances(),
         bookmarks(),
         lists.anchors(),
-        archiveSamples());
+        archiveSamples(),
+        catalog.level().allows(FeatureLevel.V13)
+            ? Optional.of(store.lastSaved())
+            : Optional.empty());
   }
 
   private List<ArchiveSample> archiveSamples() {

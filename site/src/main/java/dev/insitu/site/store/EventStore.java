@@ -64,8 +64,8 @@ public final class EventStore {
 
   private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
 
-  /** For each stream, its last batch that has expired. */
-  private final Map<String, Expired> lastExpired = new HashMap<>();
+  private final LastBatches lastSaved;
+  private final LastBatches lastExpired;
 
   private @Nullable SiteLists lists;
   private long nextSeq;
@@ -96,8 +96,6 @@ public final class EventStore {
       return (int) KeyedHash.of(high ^ low);
     }
   }
-
-  private record Expired(long agedFromMs, long datedBeforeMs) {}
 
   /** All events of this batch and of the earlier ones are dated before {@code datedBeforeMs}. */
   private record Stored(
@@ -137,19 +135,29 @@ public final class EventStore {
   }
 
   /**
-   * A store whose earlier events, the last saved at {@code savedAtMs}, have all expired. They may
-   * have been of any of these streams.
+   * A store whose earlier events, the last saved at {@code savedAtMs}, have all expired.
+   *
+   * @param earlier what {@link #lastSaved} gave just after them
    */
   public EventStore(
-      String site, PagedLog tape, long nextSeq, long savedAtMs, List<Schema> streams) {
+      String site,
+      PagedLog tape,
+      long nextSeq,
+      long savedAtMs,
+      Map<String, LastBatches.Last> earlier) {
     this.tape = tape;
     this.site = site;
     this.unpacked = new PackedEvents(site, 0, 0);
 
     this.nextSeq = nextSeq;
     this.expiredThroughMs = savedAtMs;
-    Expired last = new Expired(savedAtMs, savedAtMs + 2 * Time.EARLIEST_MS);
-    streams.forEach(stream -> lastExpired.put(stream.name(), last));
+    this.lastSaved = new LastBatches(earlier);
+    this.lastExpired = new LastBatches(earlier);
+  }
+
+  /** The last batch of each stream, even if it has expired. */
+  public Map<String, LastBatches.Last> lastSaved() {
+    return lastSaved.byStream();
   }
 
   /** From now on, hidden columns have the answers of these lists. */
@@ -224,6 +232,7 @@ public final class EventStore {
     batches.add(stored);
     firstSeqs.add(nextSeq);
     agedFromMs.add(savedAtMs);
+    lastSaved.add(stored.stream(), savedAtMs, ownDatedBeforeMs(header, savedAtMs));
     if (header.identity() != null) {
       byKey.put(new IdempotencyKey(header.identity()), stored);
     }
@@ -233,8 +242,12 @@ public final class EventStore {
   }
 
   /** An event is dated far ahead of its saving only if its site had to guess the time. */
+  private static long ownDatedBeforeMs(BatchCodec.Header header, long savedAtMs) {
+    return Math.max(savedAtMs + 2 * Time.EARLIEST_MS, header.newestMs() + 1);
+  }
+
   private long datedBeforeMs(BatchCodec.Header header, long savedAtMs) {
-    long ownMs = Math.max(savedAtMs + 2 * Time.EARLIEST_MS, header.newestMs() + 1);
+    long ownMs = ownDatedBeforeMs(header, savedAtMs);
     return batches.isEmpty()
         ? ownMs
         : Math.max(ownMs, batches.get(batches.size() - 1).datedBeforeMs());
@@ -276,7 +289,7 @@ public final class EventStore {
     if (seq < firstSeq()) {
       return null;
     }
-    Stored stored = batches.get(batchOf(seq));
+    Stored stored = holding(seq);
     int row = (int) (seq - stored.firstSeq());
     return new SavedEvent(seq, stored.savedAtMs(), read(stored, row, row + 1)[0]);
   }
@@ -286,7 +299,7 @@ public final class EventStore {
     if (seq < firstSeq()) {
       return Time.MAX_TIME;
     }
-    Stored stored = batches.get(batchOf(seq));
+    Stored stored = holding(seq);
     return load(stored).timeMs(body, (int) (seq - stored.firstSeq()));
   }
 
@@ -298,7 +311,7 @@ public final class EventStore {
     if (seq < firstSeq()) {
       return 0;
     }
-    Stored stored = batches.get(batchOf(seq));
+    Stored stored = holding(seq);
     return stored.mostRestBytes() <= SHORT_REST_BYTES
         ? stored.mostEventBytes()
         : stored.version().fixedBytes()
@@ -328,7 +341,7 @@ public final class EventStore {
 
   /** The event as a row of this type, unless it has expired or is of another stream. */
   public @Nullable SavedEvent get(Schema rows, long seq) {
-    Stored stored = seq < firstSeq() ? null : batches.get(batchOf(seq));
+    Stored stored = seq < firstSeq() ? null : holding(seq);
     if (stored == null || !rows.reads(stored.stream())) {
       return null;
     }
@@ -540,22 +553,18 @@ public final class EventStore {
    * ahead of its saving than the time has leapt since.
    */
   public long keptFromMs(Schema stream) {
-    return stream.sources().stream().mapToLong(it -> keptFromMs(it.name())).max().orElseThrow();
-  }
-
-  private long keptFromMs(String stream) {
-    Expired last = lastExpired.get(stream);
-    return last == null
-        ? Time.MIN_TIME
-        : Math.min(last.datedBeforeMs(), last.agedFromMs() + 2 * Time.EARLIEST_MS);
+    return stream.sources().stream()
+        .mapToLong(it -> lastExpired.endMs(it.name()))
+        .max()
+        .orElseThrow();
   }
 
   /** Time has leapt to this instant, perhaps wrongly. The batches grow no older by that. */
   public void discountLeap(long leapMs, long toMs) {
-    lastExpired.replaceAll(
-        (stream, last) -> new Expired(last.agedFromMs() + leapMs, last.datedBeforeMs()));
-    for (int i = 0; leapMs > 0 && i < agedFromMs.size() && agedFromMs.getLong(i) < toMs; i++) {
-      agedFromMs.set(i, Math.min(toMs, agedFromMs.getLong(i) + leapMs));
+    if (leapMs > 0) {
+      lastSaved.discountLeap(leapMs, toMs);
+      lastExpired.discountLeap(leapMs, toMs);
+      agedFromMs.replaceAll((long fromMs) -> LastBatches.afterLeap(fromMs, leapMs, toMs));
     }
   }
 
@@ -567,15 +576,15 @@ public final class EventStore {
     List<Stored> expired = batches.subList(0, count);
     for (int i = 0; i < count; i++) {
       Stored stored = expired.get(i);
-      Batch.Identity identity = stored.header().identity();
+      BatchCodec.Header header = stored.header();
+      Batch.Identity identity = header.identity();
       if (identity != null) {
         byKey.remove(new IdempotencyKey(identity), stored);
       }
       heldBytes -= stored.heldBytes();
       expiredThroughMs = stored.savedAtMs();
-      lastExpired.put(
-          stored.version().schema.name(),
-          new Expired(agedFromMs.getLong(i), stored.datedBeforeMs()));
+      lastExpired.add(
+          stored.stream(), agedFromMs.getLong(i), ownDatedBeforeMs(header, stored.savedAtMs()));
     }
     firstSeqs.removeElements(0, expired.size());
     agedFromMs.removeElements(0, expired.size());
@@ -629,6 +638,11 @@ public final class EventStore {
 
   private void readLoaded(int offset, byte[] target, int length) {
     tape.read(Objects.requireNonNull(loaded).position() + offset, target, length);
+  }
+
+  /** Past the last batch lie other bytes of the tape, which might pass for an event. */
+  private Stored holding(long seq) {
+    return batches.get(batchOf(Objects.checkIndex(seq, nextSeq)));
   }
 
   private int batchOf(long seq) {

@@ -27,6 +27,7 @@ import dev.insitu.site.store.PagedLog;
 import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -46,7 +47,7 @@ class CandidatesTest {
   private final SortedStore store = new HeapStore();
   private final SiteLists lists = new SiteLists(new PagedLog(new HeapPages()));
   private final EventStore recent =
-      new EventStore("s0", new PagedLog(new HeapPages()), 0, Time.MIN_TIME, STREAMS);
+      new EventStore("s0", new PagedLog(new HeapPages()), 0, Time.MIN_TIME, Map.of());
 
   @ParameterizedTest
   @CsvSource({"10, 0, 0", "4, 0, 6", "10, 3, 3", "4, 8, 8"})

@@ -1,6 +1,7 @@
 package dev.insitu.site.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
@@ -10,6 +11,7 @@ import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** A site that rebooted while it was cut off saves events that are dated after their saving. */
@@ -19,7 +21,7 @@ class EventStoreTest {
       Script.parse("CREATE STREAM calls (caller TEXT);").streams().get(0);
 
   private final EventStore store =
-      new EventStore("s0", new PagedLog(new HeapPages()), 0, Time.MIN_TIME, List.of(CALLS));
+      new EventStore("s0", new PagedLog(new HeapPages()), 0, Time.MIN_TIME, Map.of());
 
   @Test
   void anEventThatWasSavedAfterALongOutageIsKnownToHaveExpired() {
@@ -44,9 +46,36 @@ class EventStoreTest {
     assertThat(store.keptFromMs(CALLS)).isLessThan(HOUR_MS);
   }
 
+  @Test
+  void aStoreThatBeginsLaterAgreesOnWhatHasExpiredThroughLeaps() {
+    save(5 * HOUR_MS);
+    store.discountLeap(HOUR_MS, 2 * HOUR_MS);
+    EventStore later = new EventStore("s0", new PagedLog(new HeapPages()), 1, 0, store.lastSaved());
+    for (EventStore each : List.of(store, later)) {
+      each.discountLeap(HOUR_MS, 3 * HOUR_MS);
+      each.expireBefore(3 * HOUR_MS);
+    }
+
+    assertThat(later.keptFromMs(CALLS))
+        .isGreaterThan(2 * HOUR_MS)
+        .isEqualTo(store.keptFromMs(CALLS));
+  }
+
+  @Test
+  void anEventThatIsYetToBeSavedCannotBeRead() {
+    save(0);
+
+    assertThatThrownBy(() -> store.timeOf(1)).isInstanceOf(IndexOutOfBoundsException.class);
+    assertThatThrownBy(() -> store.get(CALLS, 1)).isInstanceOf(IndexOutOfBoundsException.class);
+  }
+
   private void saveAndExpire(long timeMs) {
+    save(timeMs);
+    store.expireBefore(1);
+  }
+
+  private void save(long timeMs) {
     Event event = new Event(timeMs, "s0", List.of(new Value.Text("+1")));
     store.add(BatchCodec.encode(new Batch(CALLS, null, 0, List.of(event))), 0);
-    store.expireBefore(1);
   }
 }

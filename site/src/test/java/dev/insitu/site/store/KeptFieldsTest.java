@@ -25,7 +25,7 @@ class KeptFieldsTest {
   private static final Schema KNOWN = Script.parseStream("CREATE STREAM s (n INT)");
 
   private final EventStore store =
-      new EventStore("s0", new PagedLog(new HeapPages()), 0, Time.MIN_TIME, List.of(KNOWN));
+      new EventStore("s0", new PagedLog(new HeapPages()), 0, Time.MIN_TIME, Map.of());
   private final List<String> dropped = new ArrayList<>();
 
   @ParameterizedTest
