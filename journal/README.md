@@ -360,6 +360,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Two alerts that only waiting could change](alerts-that-cannot-wait.md)
 - [Investigations and backtests forgot a removed site](answers-without-a-removed-site.md)
 - [A restarted member dropped an archive that the others kept](archive-dropped-by-one-member.md)
+- [A restarted member announced the loss of events that never existed](restarted-member-imagines-a-loss.md)
+- [A member that fell behind the trimmed log crashed while it caught up](archive-ahead-of-a-running-member.md)
 - [An archived event counted twice](archived-event-counted-twice.md)
 - [An argument lost its at sign](argument-with-an-at-sign.md)
 - [A backtest of a wide stream killed coordinators](backtest-of-a-wide-stream.md)
