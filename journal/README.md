@@ -498,6 +498,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Open bugs in which two histories look alike](losses-that-look-like-restarts.md)
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
 - [Alerts that are right, but late](late-alerts.md)
+- [An edit before a takeover makes matches late](edits-before-a-takeover.md)
 - [A campaign of new seeds, and what it found](new-seeds.md)
 - [The kinds of lateness that the ordeal still finds](lateness-in-the-ordeal.md), and [windows that were held without need](needless-holds.md)
 

@@ -57,3 +57,14 @@ That costs no bytes, and 4 MB of heap. Those claims are looked up as before. The
 The first pair is of an earlier build. One more run with the change is left out: its sites were 21 s behind before the kill.
 
 We did not defer pushes as well. A snapshot's first pass brings a key's terms without its events, which would put each such key in doubt again, and have it looked up after all.
+
+## Asked again, when deadlines outranked bytes
+We did not build it anew. Bytes were only one of the reasons above: it was still late for 130 to 262 of 260 matches. It also lacks the repair of a chain, a memory budget and a model, and over 800 commits had come since.
+[The forecast](forecast-of-lookups.md), which kept the logged events warm, collapsed at the full size. And the four cores at hand could not judge it: with 2.5 million phones, the rig's own sites were 27 s behind before the warm-up had ended.
+
+At a size that they carry, the cold design leaves little to gain. `insitu rig --cores 1 --sites 100 --phones 300000 --history 60 --seconds 35 --lose 2=s7 --kill 10=active-location --down 100` loaded in 9.3 s.
+Of 140 planted matches 3 were late, the slowest after 2.4 s, and the pending list waited 5.5 s. That is one run, with a quarter of the usual phones for a core, and says nothing of the full size.
+
+One smaller form is in the product: each coordinator counts the logged events by slot, [for an allowance that rises](allowance-that-rises-during-a-load.md#a-key-that-no-snapshot-had-brought).
+We also ranked rationed lookups by those counts. `RationedLookupsTest` then had 4 of its 8 matches on time. Their keys had been loaded already, and waited 2.5 s behind the snapshots' fixed window.
+Closing that window while the mailboxes were 150, 300 or 500 ms long left none on time. Neither change was kept.
