@@ -127,21 +127,23 @@ class EqualMembersTest {
     }
   }
 
-  @RepeatedTest(60)
+  /** The later half of the seeds adds a second stream, and followers that keep running. */
+  @RepeatedTest(120)
   void restartsTrimsAndChangesOfRulesLeaveAllMembersEqual(RepetitionInfo seed) {
     SplittableRandom random = new SplittableRandom(seed.getCurrentRepetition());
     SplittableRandom more = new SplittableRandom(-seed.getCurrentRepetition());
-    level = seed.getCurrentRepetition() % 5 == 0 ? FeatureLevel.V12 : FeatureLevel.NEWEST;
+    boolean isMixed = seed.getCurrentRepetition() > 60;
+    level = isMixed && seed.getCurrentRepetition() % 5 > 0 ? FeatureLevel.NEWEST : FeatureLevel.V12;
     List<Follower> followers = List.of(new Follower(), new Follower());
     RULES.forEach(this::putOrDelete);
     for (int step = 0; step < 400; step++) {
       if (random.nextInt(15) == 0) {
         putOrDelete(RULES.get(random.nextInt(RULES.size())));
       }
-      if (more.nextInt(50) == 0) {
+      if (isMixed && more.nextInt(50) == 0) {
         putOrDelete(ON_PAY);
       }
-      if (more.nextInt(150) == 0) {
+      if (isMixed && more.nextInt(150) == 0) {
         savePayment();
       }
       passStep(random.nextInt(1 + seed.getCurrentRepetition() % 6) == 0);
@@ -150,7 +152,7 @@ class EqualMembersTest {
           follower.downSteps = random.nextInt(1, 40);
         }
         if (follower.downSteps > 0 && --follower.downSteps == 0) {
-          if (more.nextInt(3) == 0) {
+          if (isMixed && more.nextInt(3) == 0) {
             follower.wake();
           } else {
             follower.restart();

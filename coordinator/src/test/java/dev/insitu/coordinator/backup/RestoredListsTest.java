@@ -61,16 +61,16 @@ class RestoredListsTest {
       edit();
       backUp();
       for (int step = 0; step < 30; step++) {
-        switch (random.nextInt(7)) {
+        switch (random.nextInt(6)) {
           case 0, 1 -> edit();
           case 2 -> backUp();
           case 3 -> lose();
-          case 4 -> backUpWithoutNotes();
           default -> restore(backups.get(random.nextInt(backups.size())));
         }
         assertThat(rows().page(rows().head(), "", 99))
             .map(entry -> entry.toBuilder().clearVersion().build())
             .containsExactlyElementsOf(model.values());
+        compareWithABackupWithoutNotes();
       }
     }
 
@@ -109,10 +109,10 @@ class RestoredListsTest {
     }
 
     /** Such a backup is taken of a list that has come back from the sites. It must add nothing. */
-    private void backUpWithoutNotes() {
+    private void compareWithABackupWithoutNotes() {
       if (rows().head().getBaseVersion().getEditedMs() == editedMs && editedMs > 0) {
         backUp();
-        Backup whole = backups.get(backups.size() - 1);
+        Backup whole = backups.remove(backups.size() - 1);
         ListVersion other = whole.list().getVersion().toBuilder().setNumber(9_999).build();
         SavedList bare = whole.list().toBuilder().setVersion(other).clearAnnotated().build();
         assertThat(standingOf(new Backup(whole.pieces(), bare, whole.entries(), editedMs)))

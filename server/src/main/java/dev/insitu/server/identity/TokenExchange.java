@@ -40,8 +40,11 @@ final class TokenExchange {
   /** So many fill one offer. */
   static final int DIGESTS_A_FACT = 256;
 
-  /** Far more than any book has. It bounds what a peer can make this node keep. */
-  private static final int MOST_IDS = 50_000;
+  /**
+   * A full book has so many after four changes of the authority. It bounds what a peer can make
+   * this node keep.
+   */
+  private static final int MOST_IDS = 100_000;
 
   private static final class Peer {
     /** The ids that it has last shown, unless it may have changed since. */
