@@ -179,7 +179,7 @@ final class PartitionStarts {
       ReadTrail there = isAhead ? trailThere(search) : trailThere(search).withoutMarks();
       backlog.goTo(
           Math.max(offset, backlog.bookmark()),
-          isLate ? there.mergedWith(backlog.trail()) : there,
+          isLate ? backlog.trail().followedBy(there) : there,
           Long.MAX_VALUE);
       tell(extent, search, "mirrors a topic that it has read");
     }

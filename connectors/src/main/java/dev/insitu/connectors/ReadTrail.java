@@ -123,6 +123,13 @@ record ReadTrail(List<Mark> marks, long newestMs, long doubtedUntilMs) {
         marks, Math.max(newestMs, other.newestMs), Math.max(doubtedUntilMs, other.doubtedUntilMs));
   }
 
+  /** The trail of a reader that has passed over the other's records after reading these. */
+  ReadTrail followedBy(ReadTrail other) {
+    List<Mark> all = new ArrayList<>(marks);
+    all.addAll(other.marks);
+    return new ReadTrail(thinned(all, newestMs), newestMs, doubtedUntilMs).mergedWith(other);
+  }
+
   /** For a partition in which any record up to the newest of this trail may have been read. */
   ReadTrail doubtingAll() {
     return new ReadTrail(marks, newestMs, newestMs);

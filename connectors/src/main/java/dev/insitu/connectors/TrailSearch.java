@@ -69,7 +69,13 @@ final class TrailSearch {
 
   /** Whether the records before {@link #offset} were read, and no others. */
   boolean isExact() {
-    return isProvenFromStart() && nextMark == marks.size();
+    return isProvenFromStart() && nextMark == marks.size() && !lacksLaterMark();
+  }
+
+  /** A record that was read before those found, but is newer, may still come in this partition. */
+  private boolean lacksLaterMark() {
+    long foundMs = marks.get(firstFound).timeMs();
+    return marks.subList(0, firstFound).stream().anyMatch(it -> it.timeMs() > foundMs);
   }
 
   private boolean isProvenFromStart() {

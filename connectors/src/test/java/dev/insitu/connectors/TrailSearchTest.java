@@ -125,6 +125,22 @@ class TrailSearchTest {
   }
 
   @Test
+  void whatWasReadAtAStandbyBeforeItsMirrorCameIsDoubtedAtTheFirstKafka() {
+    List<Written> old = List.of(new Written(0, NOW_MS - 9_000), new Written(1, NOW_MS - 8_000));
+    Written atStandby = new Written(2, NOW_MS - 1_000);
+    ReadTrail both =
+        trailOf(List.of(atStandby), new Random(0)).followedBy(trailOf(old, new Random(0)));
+    var first = recordsOf(List.of(old.get(0), old.get(1), atStandby, new Written(3, NOW_MS)));
+    TrailSearch search = new TrailSearch(both);
+    var unused = first.stream().allMatch(search::visit);
+
+    assertThat(search.offset(4)).isEqualTo(2);
+    assertThat(first.subList(2, 4))
+        .map(record -> search.trailThere().doubts(record, NOW_MS))
+        .containsExactly(true, false);
+  }
+
+  @Test
   @ExpectedToFail(value = "equal values may be other events", withExceptions = KnownBug.class)
   void aMirrorThatStampsItsRecordsAnewIsKnown() {
     TrailSearch search = new TrailSearch(trailOf(List.of(new Written(0, NOW_MS)), new Random(0)));
