@@ -17,8 +17,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
@@ -30,7 +32,11 @@ final class ModelSite implements AutoCloseable {
 
   volatile long nowMs = System.currentTimeMillis();
   volatile boolean losesAnswers;
+
+  /** What it has refused stays refused, so a stopped sender's last try may arrive at any time. */
   volatile boolean refusesAll;
+
+  private final Set<ByteBuffer> refused = new HashSet<>();
   final AtomicInteger posts = new AtomicInteger();
   volatile String streamName = "calls";
 
@@ -91,9 +97,11 @@ final class ModelSite implements AutoCloseable {
   }
 
   private Map<String, Object> save(String key, byte[] body) {
-    boolean refuses = refusesAll;
+    if (refusesAll) {
+      refused.add(ByteBuffer.wrap(body));
+    }
     posts.incrementAndGet();
-    if (refuses) {
+    if (refused.contains(ByteBuffer.wrap(body))) {
       return Map.of("status", 503);
     }
     byKey.values().removeIf(saved -> saved.atMs() < nowMs - Time.KEPT_MS);

@@ -100,24 +100,26 @@ class WatchPropertyTest extends SendFixture {
       case 5 -> site.addColumn("added" + names);
       case 6 -> watch(NEVER_SECONDS);
       case 7 -> sendByHand(false);
-      case 8 -> {
-        // A request that a stopped sender has begun could arrive after the one that asks for it.
-        awaitRound();
-        stopWatching();
-        sendByHand(true);
-        watch(NEVER_SECONDS);
-      }
+      case 8 -> sendByHand(true);
       default -> {}
     }
   }
 
-  private void sendByHand(boolean isStopped) throws IOException {
+  private void sendByHand(boolean isStopped) throws Exception {
+    // A request that a stopped sender has begun could arrive after the one that asks for it.
+    awaitRound();
+    if (isStopped) {
+      stopWatching();
+    }
     write(unwritten.length());
     Path file = in.resolve(name);
     site.send(
         "--rejects",
         folder.resolve("by-hand"),
         isStopped ? Files.copy(file, folder.resolve("copy" + names++)) : file);
+    if (isStopped) {
+      watch(NEVER_SECONDS);
+    }
   }
 
   private String finishFile() throws IOException {

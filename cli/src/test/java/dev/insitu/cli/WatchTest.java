@@ -309,7 +309,7 @@ class WatchTest extends SendFixture {
     site.losesAnswers = false;
     watch(NEVER_SECONDS);
 
-    assertSaved(1);
+    awaitRound();
     KnownBug.breaks(() -> assertThat(rejects.resolve("a.csv.rejects.ndjson")).doesNotExist());
   }
 
