@@ -14,7 +14,6 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -53,8 +52,7 @@ public final class Links implements Network, AutoCloseable {
   private final EventLoop loop;
   private volatile Topology topology;
 
-  /** The connections whose callers may have yet to show who they are, oldest first. */
-  private final Set<Connection> strangers = new LinkedHashSet<>();
+  private final Strangers<Connection> strangers = new Strangers<>();
 
   private final ExecutorService codecThreads =
       Executors.newFixedThreadPool(
@@ -237,13 +235,11 @@ public final class Links implements Network, AutoCloseable {
             });
   }
 
-  /** To refuse the newest instead would let a stranger keep all peers out. */
   private void noteStranger(Channel channel, Connection connection) {
-    strangers.add(connection);
+    strangers.add(connection, channel.remoteAddress());
     channel.closeFuture().addListener(closed -> strangers.remove(connection));
     while (strangers.size() > 2 * peers.size() + SPARE_CONNECTIONS) {
-      Connection oldest = strangers.iterator().next();
-      strangers.remove(oldest);
+      Connection oldest = strangers.evict();
       if (!oldest.isIdentified()) {
         oldest.drop();
       }

@@ -13,6 +13,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
+import java.net.SocketAddress;
 import java.nio.ByteBuffer;
 import java.util.Map;
 import java.util.Objects;
@@ -114,6 +115,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     onMismatch.accept(peer + " is refused: " + reason);
     peer = "";
     close();
+  }
+
+  SocketAddress remoteAddress() {
+    return channel.remoteAddress();
   }
 
   boolean isOpen() {

@@ -8,6 +8,7 @@ import dev.insitu.transport.Datagrams;
 import dev.insitu.transport.LinkCounters;
 import dev.insitu.transport.LinkSecurity;
 import dev.insitu.transport.Sockets;
+import dev.insitu.transport.Strangers;
 import dev.insitu.transport.VersionRange;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -15,7 +16,6 @@ import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -50,9 +50,7 @@ public final class Peers implements AutoCloseable {
   /** A connection that stays mute this long is replaced, as TCP may take minutes to recover. */
   private static final long MUTE_LIMIT_MS = 4000;
 
-  /**
-   * Beyond so many connections whose callers have yet to show who they are, the oldest is closed.
-   */
+  /** Beyond so many connections whose callers have yet to show who they are, one is closed. */
   private static final int MOST_STRANGERS = 256;
 
   private record Dialled(Address address, PeerConnection connection) {}
@@ -69,8 +67,8 @@ public final class Peers implements AutoCloseable {
   private final Set<String> complaints = ConcurrentHashMap.newKeySet();
   private final Set<String> resolving = ConcurrentHashMap.newKeySet();
 
-  /** Oldest first. Only the network's thread uses it. */
-  private final Set<PeerConnection> strangers = new LinkedHashSet<>();
+  /** Only the network's thread uses it. */
+  private final Strangers<PeerConnection> strangers = new Strangers<>();
 
   private Optional<Channel> listener = Optional.empty();
   private volatile long logId;
@@ -118,11 +116,9 @@ public final class Peers implements AutoCloseable {
   }
 
   private void noteStranger(PeerConnection connection) {
-    strangers.add(connection);
+    strangers.add(connection, connection.remoteAddress());
     if (strangers.size() > MOST_STRANGERS) {
-      PeerConnection oldest = strangers.iterator().next();
-      strangers.remove(oldest);
-      oldest.close();
+      strangers.evict().close();
     }
   }
 
