@@ -39,7 +39,7 @@ A forged push can repeat a number, so the three tests with a lying site name it 
 | several | The pending list leaves out windows after an accepted loss. | [Mended.](pending-in-a-reopened-lane.md) |
 | 300721000013 | A status names a healthy site. | [Mended.](long-lookup-named-its-site.md) |
 | 980721000000, 980720100034 | A rule does not lag while its alerts wait. | [Mended.](late-replay-said-live.md) |
-| 100720200017 | The same. | **The checker was wrong.** One key waited for its own events, and was listed as `evaluating`, which is what is promised. `LagStatusCheck` now takes that for a single key that every page lists. |
+| 100720200017 | The same. | **The checker was wrong.** One key waited for its own events, and was listed as `evaluating`, which is what is promised. `LagStatusCheck` now takes that for a single key of over 256 events that every page lists. |
 | 2000000003305 | A pending window's probability is too high. | **The checker was wrong.** The window ended in an absence, 148 minutes ahead, and was held against a version that came after the page. `ListingCheck` now goes by the version in force at the page, and so also judges a version's first minute, which it had skipped. |
 | 2000000003303, 990000000127 | Alerts are missing. | They end before their loads do, under tiny limits. With 700 s and 400 s of calm all alerts come, and the first is on time with the usual limits. |
 | 2000000001304, 2000800001073 with `--apart` | A match is missed. | **The checker was wrong.** A loss spoiled those windows, but they end before the instant 0, where a `gap` record begins at the earliest. Such a record now reaches back its usual hour. |

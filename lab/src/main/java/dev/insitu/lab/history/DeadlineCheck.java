@@ -103,6 +103,8 @@ final class DeadlineCheck {
 
   private List<Violation> checkKey(String key) {
     List<Saved> events = evidence.relevantEvents(key);
+    // No coordinator listens to a site that has been removed.
+    events.removeIf(it -> evidence.isRemoved(it.site(), it.ackedAtMs()));
     if (events.isEmpty()) {
       return List.of();
     }
@@ -139,9 +141,6 @@ final class DeadlineCheck {
         continue;
       }
       List<Saved> window = evidence.window(events, endMs);
-      if (window.stream().anyMatch(it -> evidence.isRemoved(it.site(), it.ackedAtMs()))) {
-        continue; // No coordinator listens to the site that acknowledged it.
-      }
       long seenMs = Math.min(firstSeenMs(seenByEnd, endMs), evidence.givenUpMs(key, endMs));
       long owedBeforeMs =
           owedBeforeMs(

@@ -61,14 +61,17 @@ final class LagStatusCheck {
         .noneMatch(it -> it.showsBetween(atMs - NOTICE_MS, atMs));
   }
 
-  /** Promise 6: if only one key's verdicts wait, the pending list shows that, and not the rule. */
+  /**
+   * Promise 6: if only one busy key's verdicts wait, the pending list shows that, and not the rule.
+   */
   private void checkDenial(LagAnswer denial, Map<Seen, Long> completedMs) {
     List<Seen> waiting =
         completedMs.entrySet().stream()
             .filter(it -> isOverdue(it.getKey(), it.getValue(), denial.askedMs()))
             .map(Map.Entry::getKey)
             .toList();
-    boolean isOneKey = waiting.stream().map(seen -> seen.alert().key()).distinct().count() == 1;
+    List<String> keys = waiting.stream().map(seen -> seen.alert().key()).distinct().toList();
+    boolean isOneKey = keys.size() == 1 && isBusy(keys.get(0), denial.askedMs());
     waiting.stream()
         .filter(seen -> !isOneKey || !isListed(seen, Objects.requireNonNull(completedMs.get(seen))))
         .findFirst()
@@ -77,6 +80,11 @@ final class LagStatusCheck {
                 report(
                     "%s while %s waited from %d until %d"
                         .formatted(denial, seen.alert().id(), completedMs.get(seen), seen.atMs())));
+  }
+
+  private boolean isBusy(String key, long atMs) {
+    return evidence.relevantEvents(key).stream().filter(it -> it.ackedAtMs() <= atMs).count()
+        > ListingCheck.HOT;
   }
 
   private boolean isOverdue(Seen seen, long completedMs, long atMs) {

@@ -19,7 +19,7 @@ import java.util.stream.Collectors;
  */
 final class ListingCheck {
   /** Of a key with more events in a window, some other window may be listed in its place. */
-  private static final int HOT = 256;
+  static final int HOT = 256;
 
   /** A larger window would take too long to check for each page. */
   private static final int MOST_EVENTS = 1_000;

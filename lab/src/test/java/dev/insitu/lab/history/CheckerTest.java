@@ -419,6 +419,18 @@ class CheckerTest {
   }
 
   @Test
+  void aRemovedSitesEventNeitherMakesNorExcusesAMatch() {
+    history.lost(Loss.byRemoval("s2", 500_000));
+    publish(new Command.Gap("s2", 0, 620_000, 500_500), 500_500);
+    history.saved("calls", List.of(new SavedEvent(0, 510_000, call("s2", 9_500))), 510_010);
+    assertThat(broken()).as("overdue before the removal").containsExactly(Kind.LATE);
+
+    publish(alert, 10_700);
+    history.saved("calls", List.of(event("s2", 1, 900_000), event("s2", 2, 900_000)), 900_010);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void letsNoRuleWaitForASiteThatHasBeenRemoved() {
     history = start(true);
     history.lost(Loss.byRemoval("s2", 1_000));
@@ -444,12 +456,17 @@ class CheckerTest {
   }
 
   @Test
-  void aRuleNeedNotLagForOneKeyThatIsListedAsEvaluatingThroughout() {
+  void aRuleNeedNotLagForOneBusyKeyThatIsListedAsEvaluatingThroughout() {
     throttleNewRule(100_000);
     publish(alert, 90_000);
     history.ruleLag("twice", false, 40_000);
     PendingWindow listed = new PendingWindow("twice", "k", 10_000, 0, List.of(), true);
     history.pendingListed(List.of(listed), 30_000, 30_100);
+    assertThat(broken()).as("a key of two events").containsExactly(Kind.STATUS);
+
+    for (int seq = 0; seq < ListingCheck.HOT; seq++) {
+      history.saved("calls", List.of(new SavedEvent(seq, 11_000, call("s3", 11_000))), 11_010);
+    }
     assertThat(broken()).isEmpty();
 
     history.pendingListed(List.of(), 50_000, 50_100);

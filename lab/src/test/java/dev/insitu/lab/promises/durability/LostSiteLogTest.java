@@ -113,7 +113,7 @@ class LostSiteLogTest {
     stage.call("s0", callsElsewhere, 0.9);
     stage.pass(5_000);
     List<PendingWindow> listed = stage.pending(stage.active(), 10);
-    assertThat(listed).isNotEmpty();
+    assertThat(listed).hasSize(1);
 
     stage.world.sites.get("s2").forEach(Machine::kill);
     member().log.forceRestore(member().log.length());
@@ -136,7 +136,8 @@ class LostSiteLogTest {
             page ->
                 assertThat(page)
                     .extracting(PendingWindow::cursor)
-                    .containsAll(listed.stream().map(PendingWindow::cursor).toList()));
+                    .containsExactlyElementsOf(
+                        listed.stream().map(PendingWindow::cursor).toList()));
     assertThat(stage.pending(stage.active(), 10)).isEqualTo(listed);
     assertThat(stage.alerts()).isEmpty();
   }
