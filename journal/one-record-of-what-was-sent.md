@@ -74,7 +74,7 @@ A call to the hot number came without its duration, and so [held a match of `pro
 | --- | --- |
 | A push names the rules that reject it | Cheapest, but it changes four formats, and tells a later rule nothing. |
 | **A push takes along the numbers that fail such a rule's test** (`RejectingColumns`) | Chosen. No format and no coordinator changes. |
-| The same for texts | A text costs about as much as the push, and may be the key of a third rule, whose windows it would then hold. |
+| **The same for texts of up to 64 characters, where no number will do** | Added later. A text costs about as much as the push, so rules with tests on texts can double what the pushes of other rules take. If it is the key of a third rule, the values that reject that one go too. `SentEventHoldsItsWindowTest.aCallHoldsNoRuleThatRejectsItsText` failed without it after a takeover. |
 
 The false alerts of ordeals 950000770075 and 950000770085 were the checker's. It compared an event of a join with a copy that had the defaults of later columns. c30fbfeb mended that, and both fail again without its `withDefaults`.
 

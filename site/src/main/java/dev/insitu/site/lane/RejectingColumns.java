@@ -1,5 +1,8 @@
 package dev.insitu.site.lane;
 
+import java.util.function.Predicate;
+import java.util.function.BooleanSupplier;
+import java.util.List;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
@@ -11,16 +14,32 @@ import java.util.BitSet;
 
 /**
  * While its site is cut off, a pushed event holds the windows of each rule that may read it, to go
- * by the columns that it came with. So it takes along the numbers by which other rules reject it.
- * It takes no text, which would cost as much again, and could be the key of yet another rule.
+ * by the columns that it came with. So it takes along the values by which other rules reject it:
+ * numbers if those will do, and else short texts.
  */
 final class RejectingColumns {
   /** Each column that is tried costs a test of the event. */
   private static final int MOST_TRIED = 4;
 
+  /** A longer text would fill the line with every push, for the sake of a rare cut. */
+  private static final int MOST_TEXT_CHARS = 64;
+
+  /** The values that it may take along, the cheaper first. */
+  private static final List<Predicate<Value>> KINDS =
+      List.of(
+          value -> value instanceof Value.Int || value instanceof Value.Chance,
+          value -> value instanceof Value.Text text && text.text().length() <= MOST_TEXT_CHARS);
+
   private RejectingColumns() {}
 
+  /** What it takes along may be the key of further rules, whose windows it would then hold. */
   static Projection addTo(Projection sent, Event event, Lane own, Iterable<LaneCache> all) {
+    Projection columns = addOnce(sent, event, own, all);
+    return sent.covers(columns) ? columns : addTo(columns, event, own, all);
+  }
+
+  private static Projection addOnce(
+      Projection sent, Event event, Lane own, Iterable<LaneCache> all) {
     Projection key = new Projection(own.key().columns());
     Projection columns = sent;
     Projection known = sent.and(key);
@@ -47,24 +66,26 @@ final class RejectingColumns {
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
     BitSet more = new BitSet();
     Projection added = new Projection(more);
-    if (rule.mayPassTests(event, known, work)) {
+    BooleanSupplier mayPass = () -> rule.mayPassTests(event, known.and(added), work);
+    if (!mayPass.getAsBoolean()) {
+      return added;
+    }
+    for (Predicate<Value> kind : KINDS) {
+      int before = more.cardinality();
       rule.columns().columns().stream()
           .filter(column -> allowed.columns().get(column) && !known.columns().get(column))
-          .filter(column -> isNumber(event.values().get(column)))
+          .filter(column -> kind.test(event.values().get(column)))
           .limit(MOST_TRIED)
           .forEach(more::set);
-      if (rule.mayPassTests(event, known.and(added), work)) {
-        more.clear();
-      }
-      for (int column : more.stream().toArray()) {
-        more.clear(column);
-        more.set(column, rule.mayPassTests(event, known.and(added), work));
+      if (more.cardinality() > before && !mayPass.getAsBoolean()) {
+        for (int column : more.stream().toArray()) {
+          more.clear(column);
+          more.set(column, mayPass.getAsBoolean());
+        }
+        return added;
       }
     }
+    more.clear();
     return added;
-  }
-
-  private static boolean isNumber(Value value) {
-    return value instanceof Value.Int || value instanceof Value.Chance;
   }
 }

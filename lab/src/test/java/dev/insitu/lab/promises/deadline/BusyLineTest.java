@@ -2,6 +2,15 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Batch;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.ArrayList;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.insitu.testing.KnownBug;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
@@ -76,6 +85,29 @@ class BusyLineTest {
   @Test
   void soIsSuchASiteAtATakeover() {
     assertNamedAfterALargeMessage(true);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "One event can't be split, and while it is on the line a cut looks no different.",
+      withExceptions = KnownBug.class)
+  void soIsOneThatIsSendingOneVeryWideEvent() {
+    String columns =
+        IntStream.range(0, 250).mapToObj(i -> ", c" + i + " TEXT").collect(Collectors.joining());
+    Stage stage = new Stage(Stage.RULES.replace("BOOLEAN)", "BOOLEAN" + columns + ")"));
+    List<Value> values = new ArrayList<>(List.of(new Value.Text("+1"), new Value.Chance(0.9)));
+    keys(250, 750).forEach(text -> values.add(new Value.Text(text)));
+    Event wide = new Event(stage.active().nowMs(), "s0", values);
+    Batch batch = new Batch(stage.world.script.streams().get(0), null, 0, List.of(wide));
+    stage.world.sites.get("s0").get(0).save(BatchCodec.encode(batch));
+    stage.pass(600);
+    stage.cut("s0");
+    stage.pass(2_000);
+    List<String> inTime = stage.active().coordinator().unreachable();
+    stage.pass(1_500);
+
+    assertThat(stage.active().coordinator().unreachable()).containsExactly("s0");
+    KnownBug.breaks(() -> assertThat(inTime).containsExactly("s0"));
   }
 
   private void assertNamedAfterALargeMessage(boolean takeover) {

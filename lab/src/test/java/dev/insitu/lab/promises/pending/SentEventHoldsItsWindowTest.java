@@ -999,11 +999,20 @@ class SentEventHoldsItsWindowTest {
     return stage;
   }
 
-  /** A push takes no text along. But the site would have sent the call for this rule too. */
+  /** The calls are sent for a rule that does not read their callee. */
   @ParameterizedTest
-  @CsvSource({"+2, false, false", "+3, false, true", "+3, true, true"})
-  void aCallThatCameWithoutATextHoldsNoRuleForWhichItsSiteKeepsNothing(
-      String callee, boolean takeover, boolean held) {
+  @CsvSource({"+2, false, false", "+2, true, false", "+3, false, true", "+3, true, true"})
+  void aCallHoldsNoRuleThatRejectsItsText(String callee, boolean takeover, boolean held) {
+    assertHeldByText(callee, takeover, held);
+  }
+
+  /** A push takes no long text along. But the site would have sent the call for this rule too. */
+  @Test
+  void aCallThatCameWithoutATextHoldsNoRuleForWhichItsSiteKeepsNothing() {
+    assertHeldByText("2".repeat(100), false, false);
+  }
+
+  private static void assertHeldByText(String callee, boolean takeover, boolean held) {
     String first = untimedRule("first").replace("BY caller", "BY LEFT(caller, 5)");
     Stage stage =
         new Stage(
