@@ -23,7 +23,7 @@ On real processes, the tester's case then had 23,700 keys open and 80 MB of live
 ## What is left
 Paging still slows the work. The successor took 200 s to load its shards, against 80 s without that client, and 16,900 of the 40,000 alerts had come when the run ended, 80 s after the return.
 In its last 20 s the pages were answered with 503.
-In the simulator, with slow processors, such a client makes matches at a healthy site take 4.7 s or more instead of 1.7 s. Only the first of those figures is from the test, which has no run without the client: `FullQuotaTest.aClientThatPagesThroughABacklogHoldsUpNoMatchAtAnotherSite` has that, and is expected to fail.
+The simulator no longer shows it. In `FullQuotaTest.aClientThatPagesThroughABacklogHoldsUpNoMatchAtAnotherSite`, other matches are on time, and that backlog takes 27 s with one or four such clients, against 26 s with none. We have not repeated the run on real processes.
 
 ## Cost
 While a rule has a backlog, each turn that a shard spends on a question is longer by a few keys. So pages are slower, and clients' questions let the backlog take some time from other rules.

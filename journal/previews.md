@@ -28,6 +28,8 @@ A link's outbox took each statement for ten bytes, so it let in megabytes of lon
 `FullLineTest` holds each alert against the calls that were saved by its `as_of`, with and without a fault. Without previews, five of its ten cases fail for lateness. If the slots are ignored, four fail for a wrong probability.
 `LateAlertsTest.aBurstOfLongValuesDelaysNoMatchElsewhere` was expected to fail, and passes.
 
+On real processes, with nine nodes on four busy cores and lines of 1 Mbit/s, 2,200 long keys took one site's line for 18 s. Three matches at the other site meanwhile took 2.0, 0.6 and 1.2 s. That is one run, with none before the fix.
+
 ## Cost
 A site that keeps up sends none. Otherwise a key takes two or three bytes more, and a limit is sent twice. That stops at 128 kB until the site has caught up, so previews can't keep a line full. They need feature level 13.
 

@@ -23,3 +23,7 @@ A longer wait for every site would make all other matches late whenever a site h
 Other sites' alerts wait meanwhile, where they used to go out with the site wrongly named. A site that is cut off just after such a message, and at a takeover, is named up to 4 s later.
 Without a takeover that was so before. A review measured 3 s and more in both cases, and `BusyLineTest.soIsOneThatHasJustAnnouncedALargeMessage` and `soIsSuchASiteAtATakeover` are expected to fail.
 A stolen member can hold up a takeover in the same way for 8 s, as it can an active gateway. Each large message brings a few more of some bytes.
+
+## One very wide event
+A report is split between keys, so one event of 250 kB is announced for 2 s, and a cut just then is noticed after more than the 2 s (`BusyLineTest.soIsOneThatIsSendingOneVeryWideEvent`, which is expected to fail).
+A shorter wait would name a healthy site. The link would have to tell its gateway of a message that has come in part, which is not built.

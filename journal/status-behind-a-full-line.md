@@ -9,6 +9,6 @@
 A first fix did that only if a site of the key was seen to fill its line, and the tester's case still got 503 in five runs on crowded cores. That answer was given up to 2.75 s into the 3 s,
 and then waited until the log had the key's megabytes of events, although it tells nothing of them. It now comes 250 ms sooner, and waits for no commit. We found both by reading.
 
-**Test.** `WideKeyStatusTest`, `FullLineTest.onlyAPhoneThatHasCalledThereHasNoStatus`.
+**Test.** `WideKeyStatusTest`, `FullLineTest.onlyAPhoneThatHasCalledThereHasNoStatus`. The tester's case then held in one run on four crowded cores. On idle ones it had also held before.
 
 **What is left.** On crowded cores, such a key can [cause a takeover](busy-coordinator-loses-its-role.md#what-is-left), during which its status can answer 503.

@@ -45,7 +45,10 @@ import org.junit.jupiter.api.io.TempDir;
 @Tag("slow")
 @Tag("deadline")
 class RunningClusterTest {
-  /** A machine that is slow enough breaks these without any bug. */
+  /**
+   * A machine that is slow enough breaks these without any bug. The lab's {@code KillAndCutTest}
+   * demands them too.
+   */
   private static final Set<Kind> MATTERS_OF_SPEED = Set.of(Kind.LATE, Kind.UNHEARD, Kind.STATUS);
 
   private static TestCluster cluster;
