@@ -1,8 +1,5 @@
 package dev.insitu.site.lane;
 
-import java.util.function.Predicate;
-import java.util.function.BooleanSupplier;
-import java.util.List;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
@@ -11,6 +8,9 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import java.util.BitSet;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
 
 /**
  * While its site is cut off, a pushed event holds the windows of each rule that may read it, to go

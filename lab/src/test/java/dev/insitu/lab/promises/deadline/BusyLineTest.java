@@ -2,26 +2,26 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.site.log.BatchCodec;
-import dev.insitu.site.log.Batch;
-import dev.insitu.rules.Event;
-import dev.insitu.rules.Value;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.ArrayList;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.insitu.testing.KnownBug;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Long random keys fill a healthy site's line for seconds, and probes wait behind them. */
 class BusyLineTest {
