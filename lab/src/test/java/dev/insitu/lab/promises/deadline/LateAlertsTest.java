@@ -221,18 +221,12 @@ class LateAlertsTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "It is late only under its tiny limits, which no real coordinator has.",
-      withExceptions = KnownBug.class)
   void theOrdealIsOnTimeInTinyPiecesAfterACoordinatorIsAdded() {
     assertOnTime(new Ordeal(970_052_000_006L, true, null).run().verdict().violations());
   }
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "It is late only under its tiny limits, which no real coordinator has.",
-      withExceptions = KnownBug.class)
   void theOrdealIsOnTimeInTinyPiecesWhileACoordinatorIsRemoved() {
     assertOnTime(new Ordeal(970_052_000_007L, true, null).run().verdict().violations());
   }
