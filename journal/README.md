@@ -313,6 +313,10 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The filter of the logs missed e-mail addresses](mail-addresses-in-logs.md)
 
 **Backups and restores**
+- [A restored case kept the figures of alerts that it no longer had](figures-of-a-restored-case.md)
+- [Searches took a moved alert for newer than it is](search-for-moved-alerts.md)
+- [An entry that expired during an interrupted restore stayed for good](expiry-during-an-interrupted-restore.md)
+- [A rollback after a restore changed nothing](rollback-after-a-restore.md)
 - [A backup could lack its own audit record](backup-lacked-its-audit-record.md)
 - [A restore closed an alert that nobody had seen](restore-closed-an-unseen-alert.md)
 - [A comment made a restore drop a verdict](restore-dropped-a-verdict.md)
@@ -436,6 +440,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A user in 180 groups could not sign in](user-in-many-groups.md)
 
 **Lists and other changes**
+- [Listing a key from its case replaced the entry's reason](listing-replaced-a-reason.md)
+- [A retried upload replaced an edit of the same half second](upload-over-a-close-edit.md)
 - [The audit trail showed changes that the log had ignored](audit-of-an-ignored-change.md)
 - [A rule that was put after a loss raised the feature level](change-after-a-loss-raises-the-level.md)
 - [Emptied coordinators confirmed changes before they knew of their loss](changes-before-any-site-has-answered.md)
@@ -450,6 +456,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A long upload overwrote the changes that were confirmed meanwhile](upload-over-later-changes.md)
 
 **The console**
+- [A verdict covered a revision that nobody had seen](verdict-on-an-unseen-revision.md)
+- [A rule's cost was far too low after a small edit](cost-after-an-edit.md)
 - [Two quick reloads, or a copy of a tab, ended a sign-in](reload-ended-a-sign-in.md)
 - [The console showed "≥ 100%" for an alert of 70%](absence-shown-as-certain.md)
 - [Readers of an old alert delayed the readers of new ones](old-alert-delayed-new-ones.md)

@@ -21,3 +21,11 @@ A counter in the log would have given neater cursors and none of the rest. There
 An investigation logs its record while the sites are asked, and waits for both. A key's status is not recorded, since programs poll it, and each call would cost an entry across the locations.
 
 With 16,000 records and round trips of 80 ms, a page of 1,000 took 0.17 to 0.18 s, and a search that matched nothing 0.18 to 0.19 s.
+
+## What is not recorded
+
+`force-vote` is given while a log can take nothing. A coordinator keeps its record in memory, and repeats it until the log confirms it (`NodeTest.aCoordinatorsForcedVoteEntersTheAuditTrail`). These three were not built:
+
+- **`force-vote` at a site.** Its member would need a message by which it writes the trail under any user's name, and so would a stolen one. The loss that it accepts gets a `gap`.
+- **Refused calls.** Records never expire, so anybody who reaches a port could fill the coordinators' disks.
+- **Reads of a key's status.** A program that asks about each payment would add a lasting record for each. (`UnauditedCallsTest`)

@@ -112,19 +112,23 @@ We did not have sites refuse the work while their reports are late, since the wo
 
 ## The estimate of live bytes
 
-It is 6 bytes for each claim, 7 for each event that is heavy or lies in a window near a hit, and 330 for each alert. We fitted those by eye to the first seed of some simulations of 0.1.0 with 40 sites and 55 minutes,
-and then held them against `insitu simulate` on a second seed:
+It is 5 bytes for each claim, 24 for each heavy event, 4 for each that lies in a window near a hit, and 100 for each alert. Without the alerts it is at most 7 for each relevant event, which is also the estimate for sending everything.
 
-| rule | ordinary calls: estimate, simulated | with a mixed storm |
+The first sizes were 6, 7, 7 and 330. The simulator's bytes by kind showed why they made a pattern too cheap: most of its bytes are heavy events, and the alert log's three copies of each were left out.
+We fitted the present ones by eye to two seeds of generated calls, with 40 sites, 1,500 phones and 55 minutes, and `Replay` as the measure. This is the estimate over the simulated bytes:
+
+| rule | ordinary calls: first sizes, present | with a mixed storm |
 | --- | --- | --- |
-| the main rule | 17 kB, 24 kB | 88 kB, 71 kB |
-| a sum over 240 in place of 2400 | 187 kB, 303 kB | 378 kB, 541 kB |
-| 300 calls in ten minutes | 257 kB, 262 kB | 258 kB, 264 kB |
-| two long calls, with no `QUIET` | 745 kB, 266 kB | 974 kB, 331 kB |
-| `probe_then_pump` | 10 kB, 180 kB | 13 kB, 44 kB |
+| the main rule | 0.9, 1.0 | 1.4, 1.4 to 1.5 |
+| a sum over 240 in place of 2400 | 0.5, 0.9 | 0.6, 0.6 |
+| 300 calls in ten minutes, or two long calls, with no `QUIET` | 2.8 to 3.0, 0.9 to 1.0 | not run |
+| `probe_then_pump` | 0.5, 0.7 to 0.9 | 0.4, 0.8 to 0.9 |
+| two looser forms of it | 0.5 to 0.8, 1.0 to 1.2 | 0.3 to 0.7, 0.5 to 1.3 |
 
-It leaves out the pulls that go to all sites. One busy phone near a match can cause hundreds of those, which is our guess for the pattern's miss. So the figure tells a rule that sends little from one that sends everything, and no more.
-The estimate for sending everything was 55% and 44% of the simulated `central` plan, for the main rule and the pattern. A shadow measures the real cost.
+`BacktestTest` holds the pattern's estimate against a third seed, with 12 sites.
+
+It leaves out the pulls that go to all sites, of which one busy phone near a match can cause hundreds. In one simulation of 0.1.0 the pattern's estimate was 18 times too low, perhaps for that reason. None of these runs came near that.
+The estimate for sending everything was then 55% and 44% of the simulated `central` plan, for the main rule and the pattern. A shadow measures the real cost.
 
 ## Checks
 

@@ -32,4 +32,6 @@ After a return, a backlog shows in the status 2 s later than it did. After an ou
 ## What is left
 
 The status follows the work by two or three seconds, at its start and at its end. It also stays until the whole replay is done, as any key of that may be a match.
+Its start can't be exact. A coordinator learns of a backlog a beat and a trip after the site has it, so to say `lagging` at the instant when an alert is late, it must say so for backlogs that then end in time, as in the first case above.
+Its end waits for the reason given under the cause. (`LaggingRuleTest.itIsLiveAsSoonAsItsLastAlertIsOut`)
 A standard rule whose alerts really are seconds late, as [in a storm on few cores](held-matches-after-a-takeover.md#what-is-still-open), still says `lagging`. The cure for that is to make those alerts come on time.

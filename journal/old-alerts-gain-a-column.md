@@ -4,5 +4,6 @@ A tester (a model) added a column to the narrower of a rule's two streams. A rec
 
 A row of a join has as many places for each stream as the widest has columns, and a record is shown with the latest streams. So an empty place became the new column.
 An alert's rows are now cut after their own stream's last column (`Join.trimmed`), which makes them smaller. The alerts that 0.4.0 has logged do not tell where that is, and still gain such a `null`.
+Such a row has the same bytes whether the column came later, or was there and had no value, and streams keep no dates of their columns. So hiding the one would hide the other.
 
-`JoinedEvidenceTest` shows it.
+`JoinedEvidenceTest` shows both.

@@ -2,7 +2,9 @@ package dev.insitu.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.LocalCluster;
@@ -110,6 +112,43 @@ class ConfirmedChangesTest {
     assertThat(call("PUT", "/v1/lists/slow", "stale", alsoEarly)).isEqualTo(409);
     assertThat(call("PUT", "/v1/lists/slow", "removed\nuploaded", early)).isEqualTo(200);
     assertThat(entries("slow")).isEqualTo("last");
+  }
+
+  @Test
+  void anUploadKeepsAnEditThatCameJustAfterItWasAskedFor() throws Exception {
+    cluster.run("lists", "put", "close", cluster.file("close.txt", "old"));
+    cluster.run("lists", "add", "close", "earlier");
+    Nodes editor = coordinators();
+    try (RecordingProxy slow = new RecordingProxy(urlOf("c0"))) {
+      slow.beforeChanges(
+          () ->
+              assertThatNoException()
+                  .isThrownBy(() -> editor.call("PUT", "/v1/lists/close/later", "")));
+      Run put =
+          Run.insitu(
+              "lists",
+              "put",
+              "close",
+              cluster.file("close.txt", "new"),
+              "--url=" + slow.url(),
+              "--token-file=" + root.resolve("token"));
+      assertThat(put.exitCode()).isZero();
+    }
+
+    assertThat(entries("close")).isEqualTo("later new");
+  }
+
+  @Test
+  void listingAKeyFromItsCaseKeepsTheEntrysReason() throws Exception {
+    cluster.run("lists", "put", "reasoned", cluster.file("reasoned.txt", "old"));
+    cluster.run("lists", "add", "reasoned", "+77", "--reason", "stolen");
+    JsonNode id = coordinators().change("POST", "/v1/cases", "{\"key\": \"+77\"}").get("id");
+
+    for (int listing = 0; listing < 2; listing++) {
+      coordinators().change("PUT", "/v1/cases/" + id + "/lists/reasoned", "");
+      assertThat(coordinators().get("/v1/lists/reasoned/+77").get("reason").asText())
+          .isEqualTo("stolen; case " + id);
+    }
   }
 
   @Test

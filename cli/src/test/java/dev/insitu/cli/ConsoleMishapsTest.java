@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.assertj.core.api.Assertions;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -250,6 +251,7 @@ class ConsoleMishapsTest {
 
   @Test
   void aRevisionShowsOnItsOpenAlertAndInASearch() throws Exception {
+    String tag;
     cluster.processes().cut("s1");
     try {
       TestCluster.await(
@@ -259,12 +261,19 @@ class ConsoleMishapsTest {
       cluster.run("send", "--end-now", "--stream=visit", visits);
       open("alert?offset=" + new PlantedCalls(cluster).recordsOf("max", 1).get(0).get("offset"));
       assertThat(page.locator("#alert-evidence")).containsText("leaves out s1");
+      tag = newestCase("max").get("etag").asText();
     } finally {
       cluster.processes().heal("s1");
       TestCluster.await(() -> cluster.attempt("status").exitCode() == 0);
     }
     page.click("#alert-evidence .outdated:has-text('has changed') button");
     assertThat(page.locator("#alert-evidence")).containsText("which gives 96.0%");
+    JsonNode revised = newestCase("max");
+    String path = "/v1/cases/" + revised.get("id");
+    String verdict = "{\"status\": \"false_alarm\"}";
+    Assertions.assertThatThrownBy(() -> coordinator.call("PATCH", path, verdict, "If-Match", tag))
+        .hasMessageContaining("revised");
+    coordinator.call("PATCH", path, verdict, "If-Match", revised.get("etag").asText());
     open("search?key=max&min_probability=0.95");
     assertThat(page.locator("#found a.row")).hasCount(1);
     assertThat(page.locator("#charts")).containsText("Revisions and gaps are listed");

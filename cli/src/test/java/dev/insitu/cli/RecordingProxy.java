@@ -22,6 +22,7 @@ final class RecordingProxy implements AutoCloseable {
           "Authorization",
           "Cache-Control",
           "Asked-At",
+          "Seen-Changed-At",
           "Idempotency-Key",
           "If-Match",
           "If-None-Match");
@@ -31,6 +32,7 @@ final class RecordingProxy implements AutoCloseable {
   private final Deque<HttpRequest> changes = new ConcurrentLinkedDeque<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final HttpServer server;
+  private volatile Runnable beforeChange = () -> {};
 
   RecordingProxy(String nodeUrl) throws IOException {
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -41,6 +43,11 @@ final class RecordingProxy implements AutoCloseable {
 
   String url() {
     return "http://localhost:" + server.getAddress().getPort();
+  }
+
+  /** Runs a task before each change is passed on. */
+  void beforeChanges(Runnable task) {
+    beforeChange = task;
   }
 
   /** Returns the statuses. */
@@ -59,6 +66,7 @@ final class RecordingProxy implements AutoCloseable {
           .filter(exchange.getRequestHeaders()::containsKey)
           .forEach(name -> copy.header(name, exchange.getRequestHeaders().getFirst(name)));
       if (!exchange.getRequestMethod().equals("GET")) {
+        beforeChange.run();
         changes.addFirst(copy.build());
       }
       HttpResponse<byte[]> answer = send(copy.build());

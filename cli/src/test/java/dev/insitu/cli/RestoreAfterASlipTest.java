@@ -3,12 +3,20 @@ package dev.insitu.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.api.backup.BackupReader;
+import dev.insitu.api.backup.BackupWriter;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Query;
 import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.proto.BackupPiece;
+import dev.insitu.protocol.proto.ListEntry;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -101,6 +109,45 @@ class RestoreAfterASlipTest {
     putRuleWith(71);
     assertThat(outcomeOf(backup)).isEqualTo("present");
     assertThat(outcomeOf(later)).isEqualTo("kept");
+  }
+
+  @Test
+  void anEntryThatHasExpiredSinceAnInterruptedRestoreDoesNotStay() throws Exception {
+    Path interrupted = backup.resolveSibling("interrupted.backup");
+    Path brief = cluster.file("brief.txt", "ana\nbruno\n");
+    cluster.run("lists", "put", "brief", brief);
+    cluster.run("backup", interrupted);
+    // What a restore leaves that has put the entries back, and none of their expiries.
+    Nodes coordinator =
+        new Nodes(List.of(cluster.processes().node("c0").url()), cluster.processes().token(), null);
+    long changedMs = coordinator.get("/v1/lists/brief").get("changed_at").asLong();
+    coordinator.upload("/v1/lists/brief", Query.NONE.with("changed_at", changedMs), brief);
+    cluster.run("lists", "add", "brief", "later");
+
+    cluster.run("restore", withAnaExpired(interrupted));
+
+    TestCluster.await(() -> coordinator.get("/v1/lists/brief").get("size").asInt() == 2);
+    assertThat(coordinator.get("/v1/lists/brief?limit=9").findValuesAsText("entry"))
+        .containsExactly("bruno", "later");
+  }
+
+  /** No test waits for an expiry that must not come before the backup is taken. */
+  private static Path withAnaExpired(Path file) throws IOException {
+    Path copy = file.resolveSibling("expired.backup");
+    ListEntry ana = ListEntry.newBuilder().setText("ana").setPresent(true).setExpiresMs(1).build();
+    try (BackupReader reader = new BackupReader(file);
+        OutputStream out = Files.newOutputStream(copy)) {
+      BackupWriter writer = new BackupWriter();
+      BackupPiece.Builder piece;
+      do {
+        piece = reader.next().toBuilder();
+        if (piece.getList().getName().equals("brief")) {
+          piece.getListBuilder().addAnnotated(ana);
+        }
+        out.write(writer.encode(piece.build()));
+      } while (!piece.hasEnd());
+    }
+    return copy;
   }
 
   private static void putRuleWith(int count) throws IOException {

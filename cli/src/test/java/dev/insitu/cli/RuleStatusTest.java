@@ -66,6 +66,13 @@ class RuleStatusTest {
     assertThat(status.out()).contains("3,000 ms behind", "The alerts of these rules come late: r.");
   }
 
+  @Test
+  void aRollbackPassesOverAnEndedVersionWithTheTextInForce() throws IOException {
+    listings.add("'status':'live','version':2,'live_from':5000");
+
+    assertThat(run("rules", "rollback", "r").err()).contains("going back to the text of version 1");
+  }
+
   private Run put(String... states) throws IOException {
     listings.add("'status':'live','version':1,'live_from':0");
     listings.addAll(List.of(states));
@@ -87,6 +94,10 @@ class RuleStatusTest {
       case "/v1/streams" -> "{'streams':[{'text':'CREATE STREAM s (k TEXT)'}]}";
       case "/v1/nodes" ->
           "{'seen_by':'c0','nodes':[{'name':'c0','role':'coordinator','group':'west','state':'ready','detail':'','note':''}]}";
+      case "/v1/rules/r/history" ->
+          """
+          {'versions':[{'version':3,'status':'live','text':'new'},{'version':2,'status':'ended','text':'new'},
+          {'version':1,'status':'ended','text':'old'}]}""";
       case "/v1/overview" -> "{'active':'west','sites':[]}";
       case "/v1/rules" ->
           "{'rules':[{'name':'r','unreachable':[],%s}]}"

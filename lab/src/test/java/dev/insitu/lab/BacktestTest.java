@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.within;
 import dev.insitu.coordinator.backtest.BacktestReport;
 import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.coordinator.sites.LostEvents;
+import dev.insitu.lab.simulator.Replay;
+import dev.insitu.lab.simulator.Usage;
 import dev.insitu.lab.traffic.RandomExtendedRules;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomRules;
@@ -145,6 +147,39 @@ class BacktestTest {
       assertThat(outcome.report().events()).isEqualTo(calls.size());
       assertThat(outcome.report().sentBytes()).isLessThan(calls.size());
     }
+  }
+
+  @Test
+  @Tag("slow")
+  void itsEstimateOfAPatternsBytesIsNearWhatTheSimulatorSends() throws IOException {
+    Script all = Script.parse(Files.readString(Path.of("../examples/rules.sql")));
+    Rule pattern =
+        all.rules().stream()
+            .filter(it -> it.name().equals("probe_then_pump"))
+            .findAny()
+            .orElseThrow();
+    List<Event> calls = new ArrayList<>();
+    new Traffic(TrafficSpec.of(Scenario.MIXED, 3, 12, 1_500, 1_800_000))
+        .all()
+        .forEachRemaining(calls::add);
+    BacktestedSites sites = new BacktestedSites(12, all.streams(), Map.of());
+    sites.save(
+        pattern.stream(),
+        calls.stream()
+            .map(it -> new Event(it.time() + START_MS - 1_800_000, it.site(), it.values()))
+            .toList());
+    Replay live =
+        new Replay(
+            new Script(all.streams(), List.of(pattern), all.lists()),
+            pattern.stream(),
+            sites.topology.siteList().names(),
+            Replay.Settings.of(Plan.ADAPTIVE),
+            record -> {});
+
+    long sent = Usage.sum(live.play(calls.iterator()).minutes()).recordBytes;
+
+    assertThat(sites.backtest(pattern.text(), 0, START_MS).report().cost().bytes())
+        .isBetween(sent * 6 / 10, sent * 10 / 6);
   }
 
   @Test

@@ -8,6 +8,7 @@ import java.util.Optional;
 public final class ListEntries {
   public static final int MOST_BYTES = 255;
   public static final int MOST_NAME_CHARACTERS = 64;
+  public static final int MOST_REASON_CHARACTERS = 500;
 
   private ListEntries() {}
 

@@ -33,6 +33,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Clock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -437,6 +438,33 @@ class NodeTest {
     JsonNode log = call("z", "GET", "/v1/alerts", "");
     assertThat(log.findValuesAsText("type")).containsExactly("alert", "gap", "alert");
     assertThat(log.at("/records/1/site").asText()).isEqualTo("s0");
+  }
+
+  @Test
+  void aCoordinatorsForcedVoteEntersTheAuditTrail() throws Exception {
+    save("a", "+1,3000,1");
+    awaitAlert("+1");
+    NAMES.subList(3, 6).forEach(name -> nodes.remove(name).close());
+    Folders.delete(folder.data("y"));
+    start("y");
+    start("z");
+    List<String> forced = new ArrayList<>();
+    for (; attempt("y", "GET", "/ready", "").statusCode() != 200; Thread.sleep(50)) {
+      for (String name : List.of("y", "z")) {
+        String path = "/v1/nodes/" + name + "/force-vote";
+        if (!forced.contains(name) && attempt(name, "POST", path, "").statusCode() == 200) {
+          forced.add(name);
+        }
+      }
+    }
+
+    JsonNode trail;
+    do {
+      Thread.sleep(50);
+      trail = call("z", "GET", "/v1/audit?kind=cluster", "");
+    } while (trail.findValuesAsText("name").size() < forced.size());
+    assertThat(trail.findValuesAsText("name")).containsExactlyInAnyOrderElementsOf(forced);
+    assertThat(trail.findValuesAsText("action")).containsOnly("force-vote");
   }
 
   @Test

@@ -25,7 +25,8 @@ final class CaseEditRoutes {
   private static final int MOST_COMMENT_CHARACTERS = 4000;
   private static final int MOST_NAME_CHARACTERS = 200;
   private static final int MOST_KEY_CHARACTERS = 4000;
-  private static final Pattern TAG = Pattern.compile("\"([0-9]{1,9})(?:\\.([0-9]{1,18}))?\"");
+  private static final Pattern TAG =
+      Pattern.compile("\"([0-9]{1,9})(?:\\.([0-9]{1,18}))?(?:\\.([0-9]{1,18}))?\"");
   private static final String OPENING = "the body is a JSON object with key, and perhaps comment";
   private static final String EDIT =
       "the body is a JSON object with any of status, assignee and comment";
@@ -98,6 +99,9 @@ final class CaseEditRoutes {
     command.setExpectedVersion(Integer.parseInt(version.group(1)));
     if (version.group(2) != null) {
       command.setExpectedAlerts(Long.parseLong(version.group(2)));
+    }
+    if (version.group(3) != null) {
+      command.setExpectedRevisions(Long.parseLong(version.group(3)));
     }
   }
 

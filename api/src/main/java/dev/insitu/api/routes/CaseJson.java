@@ -24,7 +24,8 @@ public final class CaseJson {
   /** It counts the alerts only once every coordinator can read such a tag. */
   static String tagOf(Case one, FeatureLevel level) {
     String alerts = level.allows(FeatureLevel.V12) ? "." + CaseRows.alertCount(one) : "";
-    return "\"" + one.getVersion() + alerts + "\"";
+    String revisions = one.getRevisions() > 0 ? "." + one.getRevisions() : "";
+    return "\"" + one.getVersion() + alerts + revisions + "\"";
   }
 
   static void write(JsonGenerator json, Case one, FeatureLevel level) throws IOException {

@@ -45,7 +45,9 @@ final class HealthRoutes {
   }
 
   private CompletableFuture<Reply> forceVote(Request request) {
-    node.forceVote(request.arguments().get(0));
+    String name = request.arguments().get(0);
+    node.forceVote(name);
+    node.auditLater(new Act(request.caller(), Act.Kind.CLUSTER, name, "force-vote", ""));
     return completedFuture(Reply.json(json -> json.writeBooleanField("forced", true)));
   }
 

@@ -23,8 +23,8 @@ final class ListRoutes {
   static final String PATH = "/v1/lists/{name}";
   static final int MOST_ENTRIES_A_PAGE = 10_000;
 
+  private static final String SEEN = "Seen-Changed-At";
   private static final long MOST_UPLOAD_BYTES = 1L << 30;
-  private static final int MOST_REASON_CHARACTERS = 500;
 
   /** In the year 5138. Anything later was not meant as milliseconds. */
   private static final long LATEST_EXPIRY_MS = 100_000_000_000_000L;
@@ -145,9 +145,9 @@ final class ListRoutes {
   }
 
   private static String reason(JsonNode value) {
-    if (!value.isTextual() || value.asText().length() > MOST_REASON_CHARACTERS) {
+    if (!value.isTextual() || value.asText().length() > ListEntries.MOST_REASON_CHARACTERS) {
       throw Problem.badRequest(
-          "reason is a text of at most " + MOST_REASON_CHARACTERS + " characters");
+          "reason is a text of at most " + ListEntries.MOST_REASON_CHARACTERS + " characters");
     }
     return value.asText();
   }
@@ -225,6 +225,7 @@ final class ListRoutes {
                 body,
                 Math.max(1, request.time("changed_at", Long.MAX_VALUE)),
                 request.flag("empty"),
+                request.header(SEEN).stream().mapToLong(it -> Request.number(SEEN, it)).findAny(),
                 ChangeRequest.of(request))
             .thenApply(ListRoutes::reply);
       } else if (!request.header("If-None-Match").get().equals("*") || body.toFile().length() > 0) {

@@ -41,10 +41,16 @@ public interface ListsApi {
   /**
    * Makes the entries of a file the whole list, which is created if need be. The change is dated no
    * later than {@code changedMs}, unless the list's last one was. A file without entries replaces a
-   * list that has had some only with {@code mayEmpty}.
+   * list that has had some only with {@code mayEmpty}. The edits after {@code seenMs}, which dates
+   * the version that the client read before its first try, stay on top of it.
    */
   CompletableFuture<Status> replace(
-      String list, Path file, long changedMs, boolean mayEmpty, ChangeRequest request);
+      String list,
+      Path file,
+      long changedMs,
+      boolean mayEmpty,
+      OptionalLong seenMs,
+      ChangeRequest request);
 
   /** Creates an empty list, and leaves one that exists alone. */
   CompletableFuture<Status> create(String list, ChangeRequest request);

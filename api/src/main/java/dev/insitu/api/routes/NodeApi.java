@@ -25,6 +25,11 @@ public interface NodeApi {
     throw Problem.conflict("this node has no vote");
   }
 
+  /**
+   * Puts an act into the audit trail once the log works again. A site's member has no such trail.
+   */
+  default void auditLater(Act act) {}
+
   /** The cluster's streams as this node last heard of them; none until it has. */
   List<Schema> streams();
 

@@ -17,6 +17,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -101,8 +102,8 @@ final class OneAlertRoutes {
     recordJson.writeFields(json, found.offset(), found.alert());
     json.writeEndObject();
     json.writeArrayFieldStart("history");
-    for (int i = same.items().size() - 1; i >= 0; i--) {
-      AlertPage.Item item = same.items().get(i);
+    for (AlertPage.Item item :
+        same.items().stream().sorted(Comparator.comparingLong(AlertPage.Item::offset)).toList()) {
       if (item.record() instanceof Command.Alert other && other.id().equals(found.alert().id())) {
         json.writeStartObject();
         json.writeNumberField("offset", item.offset());

@@ -9,7 +9,7 @@ import { announce } from "./notices.js";
 import { severityOf } from "./records.js";
 
 const ALERTS_A_PAGE = 50;
-const REFUSED = "Somebody has changed this case meanwhile, or an alert has joined it, so your change was not made.";
+const REFUSED = "Somebody has changed this case meanwhile, or an alert has joined it or been revised, so your change was not made.";
 const OVERTAKEN = "Your change was made, but somebody has changed this case again since.";
 
 export const casePage = {

@@ -92,7 +92,7 @@ function showAlerts(key, spellings = []) {
     const pages = await Promise.all([...new Set([key, ...spellings])].map((one) =>
       get(`v1/alerts/search?key=${encodeURIComponent(one)}&limit=${MOST_ALERTS}`)));
     const byOffset = new Map(pages.flatMap(({ records }) => records).map((record) => [record.offset, record]));
-    const newest = [...byOffset.values()].sort((one, other) => other.offset - one.offset).slice(0, MOST_ALERTS);
+    const newest = [...byOffset.values()].sort((one, other) => other.raised_at - one.raised_at || other.offset - one.offset).slice(0, MOST_ALERTS);
     return html("ol", { class: "list", "data-empty": "It has no alerts." }, newest.map((record) => recordRow(record)));
   });
 }

@@ -152,7 +152,9 @@ function replace() {
   if (!confirm(`Replace all entries of ${list} by those of ${file.name}? Their reasons and expiries are dropped.`)) return;
   change(fileForm, outcome, async () => {
     show(outcome, html("p", { class: "note" }, `Loading ${file.name}. The present version of ${list} stays in force meanwhile.`));
-    const { version, size } = await callOnce("PUT", pathOf(list), file, UPLOAD_LIMIT_MS, { "Content-Type": "text/plain" });
+    const { changed_at = 0 } = await patiently(() => get(pathOf(list)));
+    const headers = { "Content-Type": "text/plain", "Seen-Changed-At": changed_at };
+    const { version, size } = await callOnce("PUT", pathOf(list), file, UPLOAD_LIMIT_MS, headers);
     return `Version ${version} of ${list} has ${entries(size)}.`;
   });
 }

@@ -440,6 +440,7 @@ paths:
       parameters:
         - $ref: "#/components/parameters/change_key"
         - $ref: "#/components/parameters/asked_at"
+        - {name: Seen-Changed-At, in: header, description: "The list's changed_at before the first try, or 0 if it had none. All later edits stay on top of the file.", schema: {type: integer}}
         - {name: empty, in: query, description: Lets a file without entries empty the list., schema: {type: boolean}}
         - {name: changed_at, in: query, description: "Dates the change back, as a restore does. Epoch milliseconds.", schema: {type: integer}}
       requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {}}}

@@ -7,11 +7,15 @@ import dev.insitu.protocol.proto.AuditRecord;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 
 /** One record, which has every field. */
 final class FakeAudit implements AuditApi {
+  final List<Act> acts = new CopyOnWriteArrayList<>();
+
   @Override
   public CompletableFuture<?> note(Act act) {
+    acts.add(act);
     return completedFuture(true);
   }
 

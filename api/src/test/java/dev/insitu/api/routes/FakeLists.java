@@ -57,7 +57,12 @@ final class FakeLists implements ListsApi {
 
   @Override
   public CompletableFuture<Status> replace(
-      String list, Path file, long changedMs, boolean mayEmpty, ChangeRequest request) {
+      String list,
+      Path file,
+      long changedMs,
+      boolean mayEmpty,
+      OptionalLong seenMs,
+      ChangeRequest request) {
     return completedFuture(STATUS);
   }
 

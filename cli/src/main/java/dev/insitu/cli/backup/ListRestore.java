@@ -51,7 +51,10 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
     }
   }
 
-  /** It leaves out the entries that have expired since the backup. */
+  /**
+   * It leaves out the entries that have expired since the backup, but not their expiries. An
+   * interrupted restore may have brought them back without those.
+   */
   private ListComparison unpack(SavedList first, BackupReader reader, long nowMs)
       throws IOException {
     ListComparison.Builder list =
@@ -60,18 +63,18 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
         OutputStream notes = Files.newOutputStream(annotations)) {
       for (SavedList part = first; ; part = reader.next().getList()) {
         Set<String> expired = new HashSet<>();
-        SavedList.Builder lasting =
-            SavedList.newBuilder().setName(part.getName()).setVersion(part.getVersion());
         for (ListEntry entry : part.getAnnotatedList()) {
           if (entry.hasExpiresMs() && entry.getExpiresMs() <= nowMs) {
             expired.add(entry.getText());
           } else {
-            lasting.addAnnotated(entry);
             list.setNotesDigest(list.getNotesDigest() + ListDigest.ofNote(entry));
           }
         }
-        if (lasting.getAnnotatedCount() > 0) {
-          BackupPiece.newBuilder().setList(lasting).build().writeDelimitedTo(notes);
+        if (part.getAnnotatedCount() > 0) {
+          BackupPiece.newBuilder()
+              .setList(part.toBuilder().clearChanges().clearLast())
+              .build()
+              .writeDelimitedTo(notes);
         }
         for (ChangeReader changes = new ChangeReader(part.getChanges().toByteArray());
             changes.advance(); ) {
@@ -127,7 +130,7 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
                   entries,
                   beganMs - Time.CLOCKS_DIFFER_MS);
     } else {
-      put = steps.coordinators().upload(query.on(path), entries);
+      put = steps.coordinators().upload(path, query, entries);
     }
     sendAnnotations(SavedList.newBuilder().setRestoredAs(put.get("version").asLong()).build());
     return "restored";

@@ -112,18 +112,37 @@ public final class Nodes {
     return call(method, path, body, headersOfNewChange(headers));
   }
 
-  /** Likewise puts a file, of which a large one may take minutes to be confirmed. */
-  public JsonNode upload(String path, Path file) throws IOException, InterruptedException {
-    return upload(path, file, clusterTime());
+  /**
+   * Likewise puts a list's file, of which a large one may take minutes to be confirmed. Dates leave
+   * the order of two changes open for half a second, so it also names the list's present version.
+   */
+  public JsonNode upload(String path, Query query, Path file)
+      throws IOException, InterruptedException {
+    String seenMs = "0";
+    try {
+      seenMs = get(path).path("changed_at").asText(seenMs);
+    } catch (Refused refused) {
+      if (refused.problem.path("status").asInt() != 404) {
+        throw refused;
+      }
+    }
+    return upload(
+        query.on(path),
+        file,
+        clusterTime(),
+        "Content-Type",
+        "text/plain",
+        "Seen-Changed-At",
+        seenMs);
   }
 
   /** The same, as if it had been asked for at an earlier instant. */
   public JsonNode upload(String path, Path file, long askedMs)
       throws IOException, InterruptedException {
-    return upload(path, file, Optional.of(Long.toString(askedMs)));
+    return upload(path, file, Optional.of(Long.toString(askedMs)), "Content-Type", "text/plain");
   }
 
-  private JsonNode upload(String path, Path file, Optional<String> askedMs)
+  private JsonNode upload(String path, Path file, Optional<String> askedMs, String... headers)
       throws IOException, InterruptedException {
     Duration limit = uploadLimit(Files.size(file));
     return call(
@@ -131,7 +150,7 @@ public final class Nodes {
         path,
         HttpRequest.BodyPublishers.ofFile(file),
         limit,
-        headersOfChange(askedMs, "Content-Type", "text/plain"));
+        headersOfChange(askedMs, headers));
   }
 
   /** Adds the headers that all tries of one change share: its identity, and cluster time. */

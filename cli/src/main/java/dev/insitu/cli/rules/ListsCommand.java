@@ -3,6 +3,7 @@ package dev.insitu.cli.rules;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Query;
 import dev.insitu.cli.client.Target;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.rules.ListEntries;
@@ -50,7 +51,10 @@ public final class ListsCommand {
       output.note("sending %,d lines".formatted(lines));
       printChange(
           output,
-          target.coordinators().upload(pathOf(name) + (lines == 0 ? "?empty=true" : ""), checked));
+          target
+              .coordinators()
+              .upload(
+                  pathOf(name), lines == 0 ? Query.NONE.with("empty", true) : Query.NONE, checked));
     } finally {
       Files.delete(checked);
     }

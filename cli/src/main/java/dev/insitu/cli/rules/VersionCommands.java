@@ -96,7 +96,7 @@ final class VersionCommands {
         index = "1",
         paramLabel = "VERSION",
         arity = "0..1",
-        description = "By default the last one that has ended.")
+        description = "By default the last one that has ended and differs from the one in force.")
     private @Nullable Integer version;
 
     @Override
@@ -104,19 +104,23 @@ final class VersionCommands {
       Nodes coordinators = target.coordinators();
       List<String> headers = new ArrayList<>(List.of(coordinators.headersOfNewChange()));
       JsonNode history = history(coordinators, name, Query.NONE);
+      // A restore puts its last text anew, so the version that it has ended has that text too.
+      Optional<JsonNode> inForce =
+          first(history, it -> hasStatus(it, "live")).map(it -> it.get("text"));
       JsonNode chosen =
           first(
                   history,
                   it ->
                       version == null
                           ? hasStatus(it, "ended")
+                              && inForce.filter(it.get("text")::equals).isEmpty()
                           : it.get("version").asInt() == version)
               .orElseThrow(
                   () ->
                       new IllegalArgumentException(
                           name
                               + (version == null
-                                  ? " has no earlier version"
+                                  ? " has no earlier version with another text"
                                   : " has no version " + version)));
       headers.addAll(
           history.has("etag")

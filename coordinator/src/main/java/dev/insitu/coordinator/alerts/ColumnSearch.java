@@ -21,13 +21,10 @@ final class ColumnSearch {
   private final KeyValueStore store;
   private final SkippedOffsets skipped;
   private final AlertFilter filter;
-  private final long first;
 
-  /** It reads no offset before {@code first}. */
-  ColumnSearch(KeyValueStore store, SkippedOffsets skipped, long first, AlertFilter filter) {
+  ColumnSearch(KeyValueStore store, SkippedOffsets skipped, AlertFilter filter) {
     this.store = store;
     this.skipped = skipped;
-    this.first = first;
     this.filter = filter;
   }
 
@@ -36,38 +33,37 @@ final class ColumnSearch {
     boolean visit(long block, int fromPlace, int untilPlace);
   }
 
-  /** The last matching records before an offset, newest first. */
-  OlderPage newest(long before, int limit) {
+  /** The first matching records of these stretches, each of which is read from its end. */
+  OlderPage newest(List<SearchOrder.Stretch> stretches, int limit) {
     List<AlertPage.Item> items = new ArrayList<>();
     long[] bytes = {0};
-    boolean exhausted =
-        visitBackward(
-            before,
-            (block, fromPlace, untilPlace) -> {
-              BitSet places = RecordColumns.of(store, block).select(filter);
-              for (int place = places.previousSetBit(untilPlace - 1);
-                  place >= fromPlace;
-                  place = places.previousSetBit(place - 1)) {
-                long offset = block * BLOCK_RECORDS + place;
-                byte[] row = store.get(RECORDS, Rows.of(offset));
-                Command.Published record = row == null ? null : RecordLog.decode(row);
-                if (row != null && record != null && filter.matches(record)) {
-                  if (items.size() == limit || bytes[0] >= PAGE_BYTES) {
-                    return false;
-                  }
-                  items.add(new AlertPage.Item(offset, record));
-                  bytes[0] += row.length;
-                }
+    Visitor collect =
+        (block, fromPlace, untilPlace) -> {
+          BitSet places = RecordColumns.of(store, block).select(filter);
+          for (int place = places.previousSetBit(untilPlace - 1);
+              place >= fromPlace;
+              place = places.previousSetBit(place - 1)) {
+            long offset = block * BLOCK_RECORDS + place;
+            byte[] row = store.get(RECORDS, Rows.of(offset));
+            Command.Published record = row == null ? null : RecordLog.decode(row);
+            if (row != null && record != null && filter.matches(record)) {
+              if (items.size() == limit || bytes[0] >= PAGE_BYTES) {
+                return false;
               }
-              return true;
-            });
+              items.add(new AlertPage.Item(offset, record));
+              bytes[0] += row.length;
+            }
+          }
+          return true;
+        };
+    boolean exhausted = stretches.stream().allMatch(stretch -> visitBackward(stretch, collect));
     return new OlderPage(items, !exhausted);
   }
 
-  AlertCounts count(long before) {
+  AlertCounts count(SearchOrder.Stretch stretch) {
     AlertCounts counts = new AlertCounts();
     visitBackward(
-        before,
+        stretch,
         (block, fromPlace, untilPlace) -> {
           RecordColumns.of(store, block).count(filter, fromPlace, untilPlace, counts);
           return true;
@@ -75,9 +71,10 @@ final class ColumnSearch {
     return counts;
   }
 
-  /** Returns whether it has reached the start of the log. */
-  private boolean visitBackward(long before, Visitor visitor) {
-    for (long last = skipped.lastUsedBefore(before); last >= first; ) {
+  /** Returns whether it has reached the start of the stretch. */
+  private boolean visitBackward(SearchOrder.Stretch stretch, Visitor visitor) {
+    long first = stretch.from();
+    for (long last = skipped.lastUsedBefore(stretch.until()); last >= first; ) {
       long block = last / BLOCK_RECORDS;
       long start = block * BLOCK_RECORDS;
       byte[] times = store.get(TIME_INDEX, Rows.of(block));

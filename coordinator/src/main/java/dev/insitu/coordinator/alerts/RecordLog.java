@@ -184,17 +184,28 @@ public final class RecordLog {
     return restored.contains(offset);
   }
 
-  /** The last matching records before an offset. It may go through the whole log. */
+  /**
+   * The matching records that follow the one at an offset, in the {@link SearchOrder}. It may go
+   * through the whole log.
+   */
   public OlderPage newest(AlertFilter filter, long before, int limit) {
     Bounds bounds = visible;
-    return new ColumnSearch(store, bounds.skipped, bounds.first, filter)
-        .newest(Math.min(before, bounds.next), limit);
+    List<SearchOrder.Stretch> stretches =
+        SearchOrder.following(
+            before,
+            restored.cut(bounds.first, bounds.next),
+            edge ->
+                find(bounds.skipped.lastUsedBefore(edge))
+                    .map(Command.Published::raisedAtMs)
+                    .orElse(Long.MIN_VALUE));
+    return new ColumnSearch(store, bounds.skipped, filter).newest(stretches, limit);
   }
 
   /** Counts the matching alerts of the whole log. */
   public AlertCounts count(AlertFilter filter) {
     Bounds bounds = visible;
-    return new ColumnSearch(store, bounds.skipped, bounds.first, filter).count(bounds.next);
+    return new ColumnSearch(store, bounds.skipped, filter)
+        .count(new SearchOrder.Stretch(bounds.first, bounds.next));
   }
 
   /**

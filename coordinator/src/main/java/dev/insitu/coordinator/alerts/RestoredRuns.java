@@ -10,6 +10,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.stream.LongStream;
 
 /**
  * The runs of consecutive records that have come from a backup. Immutable.
@@ -56,6 +57,15 @@ final class RestoredRuns {
     NavigableMap<Long, Run> more = new TreeMap<>(runs);
     more.put(run.from, run);
     return new RestoredRuns(more);
+  }
+
+  /** Two offsets, and between them those at which runs begin and end. */
+  long[] cut(long first, long next) {
+    LongStream edges =
+        runs.values().stream()
+            .flatMapToLong(run -> LongStream.of(run.from, run.until))
+            .filter(edge -> first < edge && edge < next);
+    return LongStream.concat(LongStream.of(first, next), edges).distinct().sorted().toArray();
   }
 
   boolean contains(long offset) {

@@ -7,15 +7,23 @@ package dev.insitu.coordinator.backtest;
  * @param centralBytes the same if all its relevant events were sent
  */
 public record LiveCost(long bytes, long centralBytes) {
-  private static final double CLAIM_BYTES = 6;
+  private static final double CLAIM_BYTES = 5;
   private static final double EVENT_BYTES = 7;
-  private static final double ALERT_BYTES = 330;
+  private static final double ALERT_BYTES = 100;
+
+  /** It travels alone, and the alert log keeps a copy at each coordinator. */
+  private static final double HEAVY_EVENT_BYTES = 24;
+
+  /** Only some of those are pulled. */
+  private static final double NEAR_EVENT_BYTES = 4;
 
   static LiveCost of(
       double relevantEvents, double claims, double heavyEvents, double nearEvents, double alerts) {
     double all = EVENT_BYTES * relevantEvents;
     double filtered =
-        Math.min(all, CLAIM_BYTES * claims + EVENT_BYTES * (heavyEvents + nearEvents));
+        Math.min(
+            all,
+            CLAIM_BYTES * claims + HEAVY_EVENT_BYTES * heavyEvents + NEAR_EVENT_BYTES * nearEvents);
     return new LiveCost(
         Math.round(filtered + ALERT_BYTES * alerts), Math.round(all + ALERT_BYTES * alerts));
   }

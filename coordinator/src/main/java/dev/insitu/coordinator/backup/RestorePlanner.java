@@ -296,7 +296,7 @@ public final class RestorePlanner {
   }
 
   private boolean holds(SavedCase part) {
-    return !new CaseMerge(state.cases().rows(), part).changesAnything();
+    return !new CaseMerge(state.cases().rows(), state.ruleSet(), part).changesAnything();
   }
 
   private void plan(AuditRecord record) {

@@ -1,10 +1,14 @@
 package dev.insitu.coordinator.cases;
 
+import dev.insitu.coordinator.catalog.RuleHistory;
+import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
+import dev.insitu.rules.Severity;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -13,6 +17,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,25 +37,38 @@ final class CaseDraft {
   final Case.Builder head;
 
   private final CaseRows rows;
+  private final RuleSet rules;
   private final @Nullable Case stored;
   private final Map<Match, CaseAlert> added = new LinkedHashMap<>();
   private final Map<Match, CaseAlert> removed = new LinkedHashMap<>();
   private final List<CaseEdit> newEdits = new ArrayList<>();
   private @Nullable NavigableMap<Long, CaseEdit> history;
 
-  private CaseDraft(CaseRows rows, @Nullable Case stored, Case.Builder head) {
+  private boolean hasGivenUpAlerts;
+
+  private CaseDraft(CaseRows rows, RuleSet rules, @Nullable Case stored, Case.Builder head) {
     this.rows = rows;
+    this.rules = rules;
     this.stored = stored;
     this.head = head;
   }
 
-  static CaseDraft ofStored(CaseRows rows, Case stored) {
-    return new CaseDraft(rows, stored, stored.toBuilder());
+  static CaseDraft ofStored(CaseRows rows, RuleSet rules, Case stored) {
+    return new CaseDraft(rows, rules, stored, stored.toBuilder());
   }
 
   /** A case that has neither alerts nor edits yet. */
-  static CaseDraft ofNew(CaseRows rows, Case.Builder head) {
-    return new CaseDraft(rows, null, head.clearRules().clearLastOffset());
+  static CaseDraft ofNew(CaseRows rows, RuleSet rules, Case.Builder head) {
+    CaseDraft draft = new CaseDraft(rows, rules, null, head.clearRules().clearLastOffset());
+    if (draft.isOfLevel13()) {
+      head.clearProbability().clearSeverity().clearLastEndMs();
+    }
+    return draft;
+  }
+
+  /** From then on, a case's probability, severity and last end are those of the alerts it has. */
+  private boolean isOfLevel13() {
+    return rules.catalog().level().allows(FeatureLevel.V13);
   }
 
   boolean isOpen() {
@@ -106,11 +124,22 @@ final class CaseDraft {
         .toList();
   }
 
-  /** Only for a match that the case lacks. */
+  /** Only for a match that the case lacks. The severity is that of the case which had it. */
   void addAlert(CaseAlert alert, int severity) {
     added.put(new Match(alert), alert);
     CaseWriter.countAlerts(head, alert.getRule(), 1);
-    head.setSeverity(Math.max(head.getSeverity(), severity));
+    head.setSeverity(Math.max(head.getSeverity(), severityOf(alert, severity)));
+  }
+
+  /** A case's row does not tell which of several texts under one number has raised its alert. */
+  private int severityOf(CaseAlert alert, int most) {
+    RuleHistory history = rules.history();
+    if (!isOfLevel13() || history.restored().hasNamesakes(alert.getRule(), alert.getVersion())) {
+      return most;
+    }
+    return Math.min(
+        most,
+        history.severityOf(alert.getRule(), alert.getVersion()).map(Severity::rank).orElse(0));
   }
 
   /** Only for a match that the case has. A revision counts more events, and so is likelier. */
@@ -120,6 +149,7 @@ final class CaseDraft {
       if (added.put(match, alert) == null) {
         removed.put(match, alert);
       }
+      head.setRevisions(head.getRevisions() + (isOfLevel13() ? 1 : 0));
     }
   }
 
@@ -130,6 +160,32 @@ final class CaseDraft {
       removed.put(new Match(alert), alert);
     }
     CaseWriter.countAlerts(head, alert.getRule(), -1);
+    hasGivenUpAlerts = true;
+  }
+
+  /** It stops at the first stored alerts that account for the old figures. */
+  private void takeFiguresFromAlertsLeft() {
+    Case old = head.build();
+    head.clearProbability().clearSeverity().clearLastEndMs();
+    Consumer<CaseAlert> take =
+        alert ->
+            head.setProbability(Math.max(head.getProbability(), alert.getProbability()))
+                .setSeverity(Math.max(head.getSeverity(), severityOf(alert, old.getSeverity())))
+                .setLastEndMs(Math.max(head.getLastEndMs(), alert.getEndMs()));
+    added.values().forEach(take);
+    if (stored != null) {
+      rows.scanAlerts(
+          stored.getId(),
+          Long.MAX_VALUE,
+          alert -> {
+            if (removed.containsKey(new Match(alert))) {
+              return true;
+            }
+            take.accept(alert);
+            return head.getProbability() < old.getProbability()
+                || head.getSeverity() < old.getSeverity();
+          });
+    }
   }
 
   /** Hands all its alerts and edits to another case, which leaves this one blank. */
@@ -157,6 +213,9 @@ final class CaseDraft {
         && (head.getStatus() != stored.getStatus()
             || !head.getAssignee().equals(stored.getAssignee()))) {
       head.setVersion(Math.max(head.getVersion(), stored.getVersion() + 1));
+    }
+    if (hasGivenUpAlerts && isOfLevel13()) {
+      takeFiguresFromAlertsLeft();
     }
     removed.values().forEach(alert -> CaseWriter.deleteAlert(batch, head.getId(), alert));
     added.values().forEach(alert -> CaseWriter.putAlert(batch, head, alert));

@@ -127,7 +127,7 @@ public final class CaseHandler implements StateHandler {
 
   public void restore(Batch batch, SavedCase saved) {
     if (catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)) {
-      new CaseMerge(rows, saved).write(batch, writer);
+      new CaseMerge(rows, catalog.ruleSet(), saved).write(batch, writer);
     } else {
       new Level10CaseMerge(rows, writer, batch, saved).write();
     }
@@ -147,6 +147,9 @@ public final class CaseHandler implements StateHandler {
       if (rows.alertLike(old.getId(), revision).isPresent()) {
         Case.Builder next = old.toBuilder();
         CaseWriter.putAlert(batch, next, revision);
+        if (catalog.ruleSet().catalog().level().allows(FeatureLevel.V13)) {
+          next.setRevisions(old.getRevisions() + 1);
+        }
         writer.put(batch, old, next.build());
         return;
       }

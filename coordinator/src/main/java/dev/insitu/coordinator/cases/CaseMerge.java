@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.cases;
 
+import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
@@ -27,12 +28,14 @@ import java.util.stream.Stream;
  */
 public final class CaseMerge {
   private final CaseRows rows;
+  private final RuleSet rules;
   private final SavedCase saved;
   private final List<CaseDraft> ofKey = new ArrayList<>();
   private final CaseDraft merged;
 
   /** Works out the changes, and writes nothing. */
-  public CaseMerge(CaseRows rows, SavedCase saved) {
+  public CaseMerge(CaseRows rows, RuleSet rules, SavedCase saved) {
+    this.rules = rules;
     this.rows = rows;
     this.saved = saved;
     Case head = saved.getHead();
@@ -41,7 +44,7 @@ public final class CaseMerge {
             withId.filter(one -> CaseRows.isSame(one, head)).stream(),
             rows.casesOf(head.getKey()).stream())
         .distinct()
-        .forEach(one -> ofKey.add(CaseDraft.ofStored(rows, one)));
+        .forEach(one -> ofKey.add(CaseDraft.ofStored(rows, rules, one)));
     merged =
         openedAt(head.getOpenedMs())
             .orElseGet(
@@ -149,7 +152,7 @@ public final class CaseMerge {
   }
 
   private CaseDraft create(Case.Builder head) {
-    CaseDraft draft = CaseDraft.ofNew(rows, head);
+    CaseDraft draft = CaseDraft.ofNew(rows, rules, head);
     ofKey.add(draft);
     return draft;
   }

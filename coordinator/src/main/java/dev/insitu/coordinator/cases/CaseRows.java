@@ -150,14 +150,18 @@ public final class CaseRows {
    */
   public List<CaseAlert> alerts(long id, long beforeMs, int limit) {
     List<CaseAlert> alerts = new ArrayList<>();
-    scan(
-        CaseAlert.parser(),
-        Rows.of(ALERTS, id, ~(beforeMs - 1)),
-        firstAlertKey(id + 1),
+    scanAlerts(
+        id,
+        beforeMs,
         alert ->
             (alerts.size() < limit || alerts.get(limit - 1).getEndMs() == alert.getEndMs())
                 && alerts.add(alert));
     return alerts;
+  }
+
+  /** Newest first, for as long as the visitor says true. */
+  void scanAlerts(long id, long beforeMs, Predicate<CaseAlert> visitor) {
+    scan(CaseAlert.parser(), Rows.of(ALERTS, id, ~(beforeMs - 1)), firstAlertKey(id + 1), visitor);
   }
 
   /** By id, all the alerts of some first cases from this one on. It reads at most so many. */
@@ -208,7 +212,8 @@ public final class CaseRows {
         edit.hasStatus()
             && edit.getStatus() != CaseStatus.CASE_OPEN
             && command.hasExpectedAlerts()
-            && command.getExpectedAlerts() != alertCount(old);
+            && (command.getExpectedAlerts() != alertCount(old)
+                || command.getExpectedRevisions() != old.getRevisions());
     if (judgesUnseen
         || (command.hasExpectedVersion() && command.getExpectedVersion() != old.getVersion())) {
       return Optional.of(ChangeOutcome.CHANGE_OTHER_CASE_VERSION);

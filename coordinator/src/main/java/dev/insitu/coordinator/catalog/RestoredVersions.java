@@ -114,6 +114,12 @@ public final class RestoredVersions {
     return dated(name, version).stream().map(Namesake::getRule).toList();
   }
 
+  /** Whether this number has had another text in any backup. */
+  public boolean hasNamesakes(String name, int version) {
+    return Stream.of(NAMESAKES, UNDATED)
+        .anyMatch(kind -> history.get(kind + version + "/" + name) != null);
+  }
+
   /** The version that raised a restored alert, unless that is this log's own of its number. */
   public Optional<Namesake> namesakeOf(Command.Alert restored) {
     List<Namesake> namesakes = dated(restored.rule(), restored.version());

@@ -357,8 +357,23 @@ public final class RuleSupervisor {
     return new Assessment(
         prepared ? 100 : (int) Math.min(99, percents / Math.max(1, heard.size())),
         member.isPreparing() ? Time.MAX_TIME : sinceMs,
-        pushRates.values().stream().mapToLong(Integer::longValue).sum(),
+        costOf(context, member, pushRates.values().stream().mapToLong(Integer::longValue).sum()),
         lack != null || prepared ? lack : refusal(member, pushRates, watch, nowMs));
+  }
+
+  private double costOf(EvaluationContext context, LaneRule member, long measured) {
+    String name = member.rule().name();
+    RuleVersion inForce = alertLog.ruleSet().rule(name).current();
+    for (LaneRule old : context.lane().members()) {
+      if (member.isPreparing()
+          && inForce != null
+          && old.version() == inForce.version()
+          && old.rule().name().equals(name)) {
+        return ReplacementCost.of(
+            member, measured, old, alertLog.progressOf(inForce).eventsPerSecond());
+      }
+    }
+    return measured;
   }
 
   /** Only a rule that would lag for good is refused. One that might catch up gets its chance. */

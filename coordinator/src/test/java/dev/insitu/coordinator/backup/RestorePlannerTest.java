@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -29,10 +30,13 @@ import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Takes backups of one log, and merges them into others. */
 class RestorePlannerTest {
@@ -178,6 +182,27 @@ class RestorePlannerTest {
     List<BackupPiece> once = backUp(otherStore);
     assertThat(restore(other, backup)).containsOnlyKeys(RestorePlanner.Outcome.PRESENT);
     assertThat(backUp(otherStore)).isEqualTo(once);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {7, 500, 1500})
+  void aSearchFindsMovedAlertsInTheOrderInWhichTheyWereRaised(int pageSize) {
+    IntStream.range(0, 1500).forEach(i -> other.apply(alert("each", "own" + i, TAKEN_MS + i)));
+    restore(other, backup);
+
+    List<AlertPage.Item> found = new ArrayList<>();
+    for (OlderPage page = null; page == null || page.hasMore(); ) {
+      long before = found.isEmpty() ? Long.MAX_VALUE : found.get(found.size() - 1).offset();
+      page = other.state.records().newest(AlertFilter.ALL, before, pageSize);
+      found.addAll(page.items());
+    }
+
+    assertThat(found)
+        .map(it -> it.record().raisedAtMs())
+        .isSortedAccordingTo(Comparator.reverseOrder());
+    assertThat(found.stream().map(AlertPage.Item::offset).sorted().toList())
+        .isEqualTo(
+            other.readAll(AlertFilter.ALL, 0, 500).stream().map(AlertPage.Item::offset).toList());
   }
 
   @Test

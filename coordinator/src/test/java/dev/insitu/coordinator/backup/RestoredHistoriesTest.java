@@ -7,6 +7,7 @@ import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.backup.RestorePlanner.Outcome;
 import dev.insitu.coordinator.cases.CaseRows;
+import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.TestLog;
@@ -303,6 +304,7 @@ class RestoredHistoriesTest {
       for (Case one : cases()) {
         List<CaseAlert> alerts = alertsOf(one.getId());
         assertThat(CaseRows.alertCount(one)).isEqualTo(alerts.size());
+        assertFiguresAreThoseOf(alerts, one);
         if (one.getStatus() != CASE_OPEN) {
           assertThat(alerts).map(CaseAlert::getEndMs).as("closed alerts").isSubsetOf(judged);
         }
@@ -316,6 +318,29 @@ class RestoredHistoriesTest {
             .ifPresent(last -> assertThat(one.getAssignee()).isEqualTo(last.getAssignee()));
       }
       log.state.cases().tallies().forEach(this::assertIsTrue);
+    }
+
+    private void assertFiguresAreThoseOf(List<CaseAlert> alerts, Case one) {
+      assertThat(one.getProbability())
+          .isEqualTo(alerts.stream().mapToDouble(CaseAlert::getProbability).max().orElse(0));
+      assertThat(one.getLastEndMs())
+          .isEqualTo(alerts.stream().mapToLong(CaseAlert::getEndMs).max().orElse(0));
+      RuleHistory history = log.state.ruleSet().history();
+      int severity =
+          alerts.stream()
+              .mapToInt(
+                  it ->
+                      Objects.requireNonNull(asRaised.get(it.getEndMs()))
+                          .severity()
+                          .map(Severity::rank)
+                          .orElse(0))
+              .max()
+              .orElse(0);
+      if (alerts.stream()
+          .noneMatch(it -> history.restored().hasNamesakes(it.getRule(), it.getVersion()))) {
+        assertThat(one.getSeverity()).isEqualTo(severity);
+      }
+      assertThat(one.getSeverity()).isGreaterThanOrEqualTo(severity);
     }
 
     /** By the end of each alert in a closed case, when that case was closed. */

@@ -28,6 +28,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CaseHandlerTest {
   private final InMemoryStore store = new InMemoryStore();
@@ -112,6 +114,20 @@ class CaseHandlerTest {
     apply(edit(1, by("eva").setStatus(CASE_FRAUD)).setExpectedAlerts(2));
 
     assertThat(rows().edits(1, 0, 9)).map(CaseEdit::getAuthor).containsExactly("ivo", "eva");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"V12, ana", "V13, eva"})
+  void anUnseenRevisionStopsAVerdictFromLevel13(FeatureLevel level, String judge) {
+    log = new TestLog(new InMemoryStore(), level);
+    log.apply(alert("each", "+1", 10, "s2").withProbability(0.8));
+    log.apply(
+        new Command.Alert(true, "each", 1, "calls", "+1", 10, 0.9, 20, 20, List.of(), List.of()));
+
+    apply(edit(1, by("ana").setStatus(CASE_FALSE_ALARM)).setExpectedAlerts(1));
+    apply(edit(1, by("eva").setStatus(CASE_FRAUD)).setExpectedAlerts(1).setExpectedRevisions(1));
+
+    assertThat(rows().edits(1, 0, 9)).map(CaseEdit::getAuthor).containsExactly(judge);
   }
 
   @Test

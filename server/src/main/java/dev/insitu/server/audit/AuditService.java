@@ -16,7 +16,10 @@ import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +33,10 @@ public final class AuditService implements AuditApi {
 
   /** It starts at random, so that no two coordinators give their records the same place. */
   private final AtomicLong serial = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
+
+  private final Queue<Act> undated = new ConcurrentLinkedQueue<>();
+  private final Queue<List<Command>> unconfirmed = new ConcurrentLinkedQueue<>();
+  private CompletableFuture<?> lastTry = completedFuture(true);
 
   public AuditService(NodeRuntime runtime, AlertLogStateMachine state) {
     this.runtime = runtime;
@@ -65,10 +72,36 @@ public final class AuditService implements AuditApi {
   @Override
   public CompletableFuture<?> note(Act act) {
     return state.catalog().level().allows(FeatureLevel.V10)
-        ? runtime.forClient(
-            runtime.log().append(CommandCodec.encode(recorded(List.of(), act))),
-            "the coordinators did not confirm the audit record in time")
+        ? append(recorded(List.of(), act))
         : completedFuture(true);
+  }
+
+  /**
+   * For an act that is done while the log can take nothing. It is lost if this node stops first.
+   */
+  public void noteLater(Act act) {
+    undated.add(act);
+  }
+
+  /** One thread calls it, while this node is caught up. */
+  public void poll() {
+    if (!lastTry.isDone() || !runtime.clock().isSet()) {
+      return;
+    }
+    Optional.ofNullable(undated.poll())
+        .map(act -> recorded(List.of(), act))
+        .filter(entry -> !entry.isEmpty())
+        .ifPresent(unconfirmed::add);
+    List<Command> entry = unconfirmed.peek();
+    if (entry != null) {
+      lastTry = append(entry).thenRun(unconfirmed::remove);
+    }
+  }
+
+  private CompletableFuture<?> append(List<Command> entry) {
+    return runtime.forClient(
+        runtime.log().append(CommandCodec.encode(entry)),
+        "the coordinators did not confirm the audit record in time");
   }
 
   @Override

@@ -10,6 +10,7 @@ import dev.insitu.api.routes.SideThreads;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.coordinator.gaps.GapHandler;
+import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.cluster.FeatureLevel;
@@ -175,7 +176,7 @@ public final class CaseService implements CasesApi {
           Change listing =
               lists.editOf(
                   note.getEdit().getList(),
-                  entryFor(require(note.getId())),
+                  entryFor(require(note.getId()), note.getEdit().getList()),
                   OptionalLong.empty(),
                   request.by());
           // The case comes first, so that a repeat is known as one whatever has become of the list.
@@ -186,17 +187,32 @@ public final class CaseService implements CasesApi {
         });
   }
 
-  private static ListEntry entryFor(Case one) {
+  private ListEntry entryFor(Case one, String list) {
     ListEntries.refusal(one.getKey())
         .ifPresent(
             reason -> {
               throw Problem.conflict("this key can't be on a list: " + reason);
             });
+    ListRows entries = state.lists().rows(list);
+    String known = entries.find(entries.head(), one.getKey()).map(ListEntry::getReason).orElse("");
     return ListEntry.newBuilder()
         .setText(one.getKey())
         .setPresent(true)
-        .setReason("case " + one.getId())
+        .setReason(withCase(known, one.getId()))
         .build();
+  }
+
+  /** The reason that an entry has stays whole. The case is added to it if there is room. */
+  private static String withCase(String reason, long id) {
+    String own = "case " + id;
+    if (reason.isEmpty()) {
+      return own;
+    }
+    String both = reason + "; " + own;
+    return List.of(reason.split("; ", -1)).contains(own)
+            || both.length() > ListEntries.MOST_REASON_CHARACTERS
+        ? reason
+        : both;
   }
 
   private Command commandOf(EditCase edit, Caller by) {
@@ -205,6 +221,9 @@ public final class CaseService implements CasesApi {
     if (!state.catalog().level().allows(FeatureLevel.V12)) {
       // An older coordinator would apply the command without this test.
       dated.clearExpectedAlerts();
+    }
+    if (!state.catalog().level().allows(FeatureLevel.V13)) {
+      dated.clearExpectedRevisions();
     }
     return new Command.Envelope(CommandBody.newBuilder().setEditCase(dated).build());
   }
@@ -260,7 +279,9 @@ public final class CaseService implements CasesApi {
     return switch (refusal) {
       case CHANGE_OTHER_CASE_VERSION ->
           new Problem(
-              412, "somebody has changed it meanwhile, or an alert has joined it: " + standing);
+              412,
+              "somebody has changed it meanwhile, or an alert has joined it or been revised: "
+                  + standing);
       case CHANGE_WOULD_OVERRULE ->
           Problem.conflict(standing + "; to overrule that, use --force or If-Match");
       case CHANGE_OTHER_OPEN_CASE ->
@@ -302,6 +323,8 @@ public final class CaseService implements CasesApi {
               FeatureGate.require(catalog, FeatureLevel.V10, "cases");
               try {
                 return question.get();
+              } catch (ListRows.Replaced meanwhile) {
+                throw Problem.unavailable("the list has just been replaced");
               } catch (UncheckedIOException storeFailure) {
                 throw Problem.unavailable("this node's alert store has failed");
               }

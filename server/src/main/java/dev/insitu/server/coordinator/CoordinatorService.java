@@ -7,6 +7,7 @@ import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.BacktestsApi;
 import dev.insitu.api.routes.BackupsApi;
@@ -184,6 +185,7 @@ final class CoordinatorService implements CoordinatorApi {
     if (caughtUp) {
       ruleChanges.note(logService.state().ruleSet());
       tokens.poll();
+      audit.poll();
     }
     overviews.poll(runtime.nowMs());
   }
@@ -219,6 +221,11 @@ final class CoordinatorService implements CoordinatorApi {
   @Override
   public void forceVote(String node) {
     runtime.forceVote(node);
+  }
+
+  @Override
+  public void auditLater(Act act) {
+    audit.noteLater(act);
   }
 
   @Override

@@ -182,7 +182,12 @@ public final class ListService implements ListsApi, AutoCloseable {
 
   @Override
   public CompletableFuture<Status> replace(
-      String list, Path file, long changedMs, boolean mayEmpty, ChangeRequest request) {
+      String list,
+      Path file,
+      long changedMs,
+      boolean mayEmpty,
+      OptionalLong seenMs,
+      ChangeRequest request) {
     return Objects.requireNonNull(bodies.get(file))
         .thenCompose(
             onArrival ->
@@ -196,6 +201,7 @@ public final class ListService implements ListsApi, AutoCloseable {
                           list,
                           request,
                           onArrival,
+                          seenMs,
                           refusal -> explain(list, refusal));
                     }))
         .thenApplyAsync(

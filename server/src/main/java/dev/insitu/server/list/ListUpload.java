@@ -29,6 +29,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -70,6 +71,7 @@ final class ListUpload {
       String list,
       ChangeRequest request,
       List<ListHead> onArrival,
+      OptionalLong seenMs,
       Function<ChangeOutcome, Problem> explain) {
     this.runtime = runtime;
     this.state = state;
@@ -88,7 +90,10 @@ final class ListUpload {
     // No version after the one that the request found is older than it, whatever the clocks say.
     ListHead latest =
         onArrival.stream().filter(it -> it.getName().equals(list)).findAny().orElseGet(rows::head);
-    floor = versionWhenAsked(rows, latest, stamp, runtime::nowMs);
+    floor =
+        seenMs.isPresent()
+            ? rows.versionAt(latest, seenMs.getAsLong())
+            : versionWhenAsked(rows, latest, stamp, runtime::nowMs);
   }
 
   /** The last version that may have been confirmed before the client asked. */

@@ -13,8 +13,10 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The evidence of an alert on several streams keeps the columns that it was saved with. */
 class JoinedEvidenceTest {
@@ -47,6 +49,20 @@ class JoinedEvidenceTest {
             it ->
                 assertThat(it.event().values())
                     .hasSizeGreaterThanOrEqualTo(rule.columns().length()));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void neitherDoesARowThatWasLoggedInFull() {
+    save(0, ANA);
+    save(1, ANA, new Value.Text("gold"), new Value.Int(5_000));
+    Command.Alert alert = Evidence.padded(stage.alerts().get(0), stage.world.script.rules().get(0));
+    List<Schema> later = Script.parse(RULES.formatted(", channel TEXT NULL")).streams();
+    Event shown =
+        new Join(later, List.of("account")).eventOf(later.get(0), alert.evidence().get(0).event());
+
+    assertThat(shown.values()).startsWith(ANA);
+    KnownBug.breaks(() -> assertThat(shown.values()).hasSize(1));
   }
 
   private void save(int stream, Value... values) {

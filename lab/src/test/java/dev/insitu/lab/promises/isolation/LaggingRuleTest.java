@@ -70,6 +70,21 @@ class LaggingRuleTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "It is kept for a while, as a change of a site's leader can hide a backlog.",
+      withExceptions = KnownBug.class)
+  void itIsLiveAsSoonAsItsLastAlertIsOut() {
+    install(SLIP);
+    callFor(10, 100);
+    for (int step = 0; step < 480 && slipped().size() < phones.size(); step++) {
+      stage.pass(250);
+    }
+
+    assertThat(slipped()).hasSameSizeAs(phones);
+    KnownBug.breaks(() -> assertThat(state("slip")).isEqualTo(State.LIVE));
+  }
+
+  @Test
   void itsBacklogOutlivesTheSitesLeaderAndTheCoordinators() {
     install(SLIP);
     callFor(10, 100);

@@ -12,8 +12,10 @@ import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -137,6 +139,45 @@ class PreparingRuleTest {
     stage.call("s1", 1, 0.9, nowMs() + 30_000);
     stage.pass(2_000);
     assertThat(stage.alerts()).extracting(Command.Alert::version).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0.6;, 0.61;, true", "0.6;, 0.55;, true", "0.6;, 0.95;, false"})
+  void anEditsCostCountsTheEventsThatTheLastVersionHasBrought(
+      String from, String to, boolean known) {
+    String each = EAGER.replace("busy", "each").replace("WHERE premium", "WHERE NOT premium");
+    callFor(10);
+    put(each);
+    callFor(10);
+    double before = costOf("each");
+    assertThat(before).isGreaterThan(10);
+
+    put(each.replace(from, to));
+    callFor(10);
+
+    if (known) {
+      assertThat(costOf("each")).isBetween(before * 0.8, before * 1.25);
+    } else {
+      assertThat(costOf("each")).isEqualTo(Command.RuleProgress.UNMEASURED);
+    }
+  }
+
+  private void callFor(int seconds) {
+    for (int step = 0; step < 4 * seconds; step++) {
+      long atMs = nowMs();
+      stage.save("s0", IntStream.range(0, 5).mapToObj(i -> atMs + "/" + i).toList(), 0.1, atMs);
+      stage.pass(250);
+    }
+  }
+
+  private double costOf(String rule) {
+    return stage.active().coordinator().ruleStatuses(nowMs()).orElseThrow().stream()
+        .filter(it -> it.name().equals(rule))
+        .findAny()
+        .orElseThrow()
+        .live()
+        .progress()
+        .eventsPerSecond();
   }
 
   private void prepareWithoutEnd(String rule) {
