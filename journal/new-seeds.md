@@ -6,6 +6,8 @@ Half of those have tiny limits, wide events or broken links. We [traced late one
 
 A second campaign ran 520 seeds on 67a6915a, from the families of the whole language, lists, two streams, long windows and `SETTLE`. Two broke a promise other than time (960710010032a and 960710010007a), and 17 were only late.
 
+A third ran 337 seeds of all families, over a third of them mixed, on four builds between 4e2ad85c and 13258cde. Two broke a promise other than time ([2000800000095](late-replay-said-live.md) and [2000800001073a](ordeal-mixes-features.md#what-the-first-seeds-showed)), and 71 were only late. We did not trace those.
+
 A seed takes about 14 s of a core. The profile is flat: half is the coordinators' polls, and the checker is 7%. Runs that simulate hours take 100 s. Java 25 was no faster than 17.
 
 | seeds (`a` is `--apart`) | what the checker says | what we found |
