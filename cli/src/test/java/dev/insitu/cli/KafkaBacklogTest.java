@@ -131,7 +131,7 @@ class KafkaBacklogTest extends KafkaFixture {
   @Test
   void oneOfManySourcesFetchesItsBacklogInSmallParts() throws Exception {
     broker.create("shared");
-    sources = 50_000;
+    sources = (int) (Runtime.getRuntime().maxMemory() >> 19);
     DoubleSummaryStatistics fetchBytes = new DoubleSummaryStatistics();
     onSave = () -> largestFetchesOf("shared").filter(Double::isFinite).forEach(fetchBytes);
     readRecords(

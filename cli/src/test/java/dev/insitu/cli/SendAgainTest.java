@@ -202,8 +202,10 @@ class SendAgainTest extends SendFixture {
     if (shuffled) {
       Collections.shuffle(lines, new Random(1));
     }
-    site.send(append("b.csv", HEADER + String.join("\n", lines)));
+    Run again = site.send(append("b.csv", HEADER + String.join("\n", lines)));
 
+    assertThat(again.err())
+        .contains("may be a repeat", "%,d rows were left out".formatted(rows - removed));
     assertThat(site.numbers().stream().sorted().toList()).isEqualTo(upTo(rows + 5));
   }
 

@@ -33,11 +33,25 @@ class WatchPropertyTest extends SendFixture {
   @ParameterizedTest
   @MethodSource("seeds")
   void eachRowIsSavedOnceOrSetAsideOnce(int seed) throws Exception {
+    play(seed, false);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void soItIsIfTheFileIsAlsoSentByHand(int seed) throws Exception {
+    play(seed, true);
+  }
+
+  private void play(int seed, boolean alsoByHand) throws Exception {
     Random random = new Random(seed);
+    Random operator = new Random(-seed);
     watch(NEVER_SECONDS);
     for (int step = 0; step < 60; step++) {
       addRows(random);
       write(1 + random.nextInt(unwritten.length()));
+      if (alsoByHand && operator.nextInt(6) == 0) {
+        sendByHand(operator.nextBoolean());
+      }
       disturb(random);
       if (random.nextInt(3) == 0) {
         awaitRound();
@@ -79,7 +93,7 @@ class WatchPropertyTest extends SendFixture {
   private void disturb(Random random) throws Exception {
     Path file = in.resolve(name);
     String other = "calls" + names++;
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(10)) {
       case 0 -> Files.copy(file, in.resolve(other));
       case 1 -> {
         Files.move(file, in.resolve(other));
@@ -99,8 +113,6 @@ class WatchPropertyTest extends SendFixture {
       }
       case 5 -> site.addColumn("added" + names);
       case 6 -> watch(NEVER_SECONDS);
-      case 7 -> sendByHand(false);
-      case 8 -> sendByHand(true);
       default -> {}
     }
   }

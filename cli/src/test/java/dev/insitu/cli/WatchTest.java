@@ -296,7 +296,7 @@ class WatchTest extends SendFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "its site has forgotten the key", withExceptions = KnownBug.class)
+  @ExpectedToFail(value = "its site may have forgotten the key", withExceptions = KnownBug.class)
   void aParcelThatGotNoAnswerForAnHourIsKnownToBeSaved() throws Exception {
     site.losesAnswers = true;
     append("a.csv", "n\n0\n");
@@ -305,11 +305,10 @@ class WatchTest extends SendFixture {
     stopWatching();
     Path outbox = rejects.resolve(".insitu-watch/outbox");
     Files.writeString(outbox, Files.readString(outbox).replaceFirst("(\"read_ms\":)\\d+", "$10"));
-    site.nowMs += 2 * Time.KEPT_MS;
     site.losesAnswers = false;
     watch(NEVER_SECONDS);
 
-    awaitRound();
+    assertSaved(1);
     KnownBug.breaks(() -> assertThat(rejects.resolve("a.csv.rejects.ndjson")).doesNotExist());
   }
 

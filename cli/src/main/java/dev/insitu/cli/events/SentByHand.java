@@ -66,7 +66,9 @@ final class SentByHand {
     BitSet saved = earlier.findSaved(rows.stream().map(this::asLogged).toList());
     for (Row row : saved.stream().mapToObj(rows::get).toList()) {
       SentFiles.UnendedRow cut = grown.get(row.line());
-      if (cut == null) {
+      if (cut == null && earlier.isKnownOnlyByRows()) {
+        rejected.add(row.rejected(SentRows.MAY_BE_SAVED));
+      } else if (cut == null) {
         passedOver++;
       } else {
         rejected.add(cut.rejection(row));
@@ -79,7 +81,9 @@ final class SentByHand {
     return passedOver;
   }
 
-  /** The rows whose beginnings were saved. */
+  /**
+   * The rows whose beginnings were saved, or whose equals were saved from what may be another file.
+   */
   synchronized List<Reject> rejected() {
     return rejected;
   }

@@ -28,6 +28,9 @@ import org.jspecify.annotations.Nullable;
  * row of the file, so equal rows stay separate events.
  */
 final class SentRows {
+  static final String MAY_BE_SAVED =
+      "an equal row was saved from another file, which has nearly the same rows, so this one may be a repeat";
+
   private static final int SAMPLE_STRIDE = 256;
   private static final int MANY_ROWS = 100;
 

@@ -78,7 +78,6 @@ final class Shipment {
   private long heldCharacters;
   private int heldRows;
   private boolean sentBefore;
-  private boolean hasToldOfKin;
   private @Nullable Lookahead lookahead;
 
   /**
@@ -185,12 +184,6 @@ final class Shipment {
 
   private BitSet findSaved(Destination to) throws IOException, InterruptedException {
     BitSet saved = to.sent.findSaved(to.rows);
-    if (to.sent.isKnownOnlyByRows() && !saved.isEmpty() && !hasToldOfKin) {
-      hasToldOfKin = true;
-      notes.accept(
-          "warning: %s has nearly the same rows as another file that was sent, so those are not saved again"
-              .formatted(source));
-    }
     int[] rest = IntStream.range(0, to.rows.size()).filter(it -> !saved.get(it)).toArray();
     listener.savedByOthers(to.site, Arrays.stream(rest).mapToObj(to::row).toList()).stream()
         .forEach(position -> saved.set(rest[position]));
@@ -384,6 +377,8 @@ final class Shipment {
     SentFiles.UnendedRow cut = sentAs.get(row.line());
     if (to.isSaved(position) && cut != null) {
       listener.onRejected(cut.rejection(row));
+    } else if (to.isSaved(position) && to.sent.isKnownOnlyByRows()) {
+      listener.onRejected(row.rejected(SentRows.MAY_BE_SAVED));
     } else if (to.isSaved(position)) {
       listener.onSaved(to.sent.siteName(), 1);
     } else {
