@@ -81,6 +81,9 @@ public final class Site {
 
   private long indexBudgetBytes = Long.MAX_VALUE;
   private boolean caughtUp;
+  /** How far the log had come when the clock was last held against it. */
+  private long followedMs = Time.MIN_TIME;
+
   private long nowMs = Time.MIN_TIME;
 
   /** The log is given as a way to append to it that fails unless this member leads. */
@@ -169,7 +172,7 @@ public final class Site {
     }
     return EntryCodec.encode(
         new Entry.Save(
-            nowMs, state == null ? -1 : state.epoch(), offers, seat, admission.takeCharges()));
+            Math.max(nowMs, followedMs), state == null ? -1 : state.epoch(), offers, seat, admission.takeCharges()));
   }
 
   /**
@@ -528,6 +531,7 @@ public final class Site {
 
   private void poll(long nowMs, long provenMs) {
     this.nowMs = nowMs;
+    followedMs = state == null ? Time.MIN_TIME : state.closedMs();
     leader.setTime(nowMs, provenMs);
     handover.poll(nowMs);
     admission.poll(nowMs, state == null ? nowMs : topology.timeOf(state.reportedBeat()));

@@ -48,6 +48,9 @@ final class SaveQueue {
   private int entriesInFlight;
   private int bytesSincePoll;
 
+  /** The batches that came by this instant may be misdated. */
+  private long doubtedMs = Long.MIN_VALUE;
+
   /** {@code append} writes one entry, and gives a receipt for each batch in it. */
   SaveQueue(
       Function<List<byte[]>, CompletableFuture<List<Receipt>>> append, LongSupplier monotonicMs) {
@@ -80,6 +83,14 @@ final class SaveQueue {
     }
     if (entriesInFlight < MAX_ENTRIES_IN_FLIGHT) {
       sendEntry();
+    }
+  }
+
+  /** The clock may have been behind, so no batch that has come so far goes into a further entry. */
+  void doubtDates() {
+    doubtedMs = monotonicMs.getAsLong();
+    while (!queue.isEmpty()) {
+      giveUp(queue.remove());
     }
   }
 
@@ -142,7 +153,11 @@ final class SaveQueue {
   /** To the front, in their order, for the next poll. */
   private void putBack(List<Waiting> batches) {
     for (int i = batches.size() - 1; i >= 0; i--) {
-      queue.addFirst(batches.get(i));
+      if (batches.get(i).sinceMs <= doubtedMs) {
+        giveUp(batches.get(i));
+      } else {
+        queue.addFirst(batches.get(i));
+      }
     }
   }
 

@@ -86,6 +86,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   /** How long one poll may spend on indexing after a replay, when no client is waiting. */
   private static final long CATCH_UP_MS = 200;
 
+  private static final String ASKING_FOR_TIME = "this member is asking the coordinators for the time";
+
   private static final String LOST_DISKS =
       "this site's disks lack events that it had acknowledged, as the coordinators or a sender know. Put back"
           + " the disks that it last ran on, or accept the loss with 'insitu force-vote %s'";
@@ -365,6 +367,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     if (runtime.clock().isSet() && runtime.log().isCaughtUp()) {
       polledMs = runtime.savingMs();
       site.poll(runtime.clock(), monotonicMs());
+      if (runtime.clock().isInDoubt()) {
+        saves.doubtDates();
+      }
       if (!site.isReady()) {
         catchUp();
       }
@@ -463,7 +468,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public Optional<String> hindrance() {
     if (!runtime.knowsTime()) {
-      return Optional.of("this member is asking the coordinators for the time");
+      return Optional.of(ASKING_FOR_TIME);
     }
     return runtime
         .hindrance()
@@ -512,6 +517,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       Optional<String> removal = runtime.removal();
       if (removal.isPresent()) {
         throw Problem.unavailable(removal.get());
+      } else if (runtime.clock().isInDoubt()) {
+        throw Problem.unavailable(ASKING_FOR_TIME);
       }
       gate.admit(batch, encoded.length, source);
     }

@@ -56,6 +56,23 @@ class SaveQueueTest {
   }
 
   @Test
+  void batchesThatADoubtedClockHasDatedAreNotSentAgain() {
+    var refusedByTheLog = queue.save(new byte[1], true);
+    var waiting = queue.save(new byte[2], true);
+    queue.doubtDates();
+    nowMs++;
+    var later = queue.save(new byte[3], true);
+    entries.get(0).outcome.complete(List.of(new Receipt.TryAgain()));
+    queue.poll();
+    entries.get(1).commit();
+
+    assertThat(List.of(refusedByTheLog, waiting, later))
+        .map(SaveQueueTest::status)
+        .containsExactly(503, 503, 200);
+    assertThat(queue.heldBytes()).isZero();
+  }
+
+  @Test
   void repeatsOnlyBatchesThatTheSiteWouldRecognize() {
     queue.save(new byte[1], false);
     var anonymous = queue.save(new byte[2], false);

@@ -53,6 +53,12 @@ public final class SiteState {
    */
   private static final long SEQS_PER_MS = 1000;
 
+  /**
+   * An entry that is so far behind the log may come from a member whose clocks were frozen, and
+   * that has misdated its events. No election holds one up for so long.
+   */
+  private static final long STALE_STAMP_MS = 2_000;
+
   private final String site;
   private final Topology topology;
 
@@ -337,6 +343,9 @@ public final class SiteState {
    */
   public Receipt save(byte[] batch, long stampMs, long proposerEpoch) {
     if (sealed || doubt.failed() || proposerEpoch != epoch) {
+      return new Receipt.TryAgain();
+    }
+    if (stampMs < closedMs() - STALE_STAMP_MS && catalog.level().allows(FeatureLevel.V13)) {
       return new Receipt.TryAgain();
     }
     BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(batch));

@@ -1,5 +1,6 @@
 package dev.insitu.lab.promises.clocks;
 
+import dev.insitu.site.log.Receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -114,14 +115,30 @@ class WrongWallClocksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "It has yet to see its site's log.", withExceptions = KnownBug.class)
-  void aMemberKnowsTheTimeJustAfterItWasFrozenWithItsClocks() {
-    site.get(1).pause();
-    stage.pass(20_000);
-    site.get(1).skew(-20_000);
-    site.get(1).thaw(20_000);
+  void theLogTakesNoBatchFromAMemberJustAfterItWasFrozenWithItsClocks() {
+    assertThat(offerJustAfterAFreeze(20_000)).isEqualTo(new Receipt.TryAgain());
+  }
 
-    KnownBug.breaks(() -> assertThat(site.get(1).nowMs() - trueMs()).isBetween(-250L, 250L));
+  @Test
+  @ExpectedToFail(value = "An election can hold up an entry as long.", withExceptions = KnownBug.class)
+  void norAfterAShortFreeze() {
+    Receipt receipt = offerJustAfterAFreeze(1_500);
+
+    KnownBug.breaks(() -> assertThat(receipt).isEqualTo(new Receipt.TryAgain()));
+  }
+
+  private Receipt offerJustAfterAFreeze(long frozenMs) {
+    SiteMachine member = site.get(1);
+    member.pause();
+    stage.pass(frozenMs);
+    member.skew(-frozenMs);
+    member.thaw(frozenMs);
+    assertThat(member.nowMs()).isLessThan(trueMs() - Time.CLOCK_TOLERANCE_MS);
+    byte[] batch = BatchCodec.encode(stage.batch("s0", List.of("+1"), 1, member.nowMs()));
+    var result = member.log.append(member, member.site().entryFor(List.of(batch), member.nowMs()));
+    stage.pass(2_000);
+    assertThat(result).isCompleted();
+    return BatchCodec.receipts(result.join()).get(0);
   }
 
   @Test
