@@ -81,6 +81,7 @@ public final class Site {
 
   private long indexBudgetBytes = Long.MAX_VALUE;
   private boolean caughtUp;
+
   /** How far the log had come when the clock was last held against it. */
   private long followedMs = Time.MIN_TIME;
 
@@ -172,7 +173,11 @@ public final class Site {
     }
     return EntryCodec.encode(
         new Entry.Save(
-            Math.max(nowMs, followedMs), state == null ? -1 : state.epoch(), offers, seat, admission.takeCharges()));
+            Math.max(nowMs, followedMs),
+            state == null ? -1 : state.epoch(),
+            offers,
+            seat,
+            admission.takeCharges()));
   }
 
   /**

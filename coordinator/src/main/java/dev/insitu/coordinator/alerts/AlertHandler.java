@@ -252,7 +252,9 @@ public final class AlertHandler implements StateHandler {
     alerted.sweep(
         batch,
         rows,
-        settled.horizonMs(),
+        // The index is complete for all rules alike, and any may be given a long SETTLE.
+        settled.horizonMs()
+            - (catalog.ruleSet().catalog().level().allows(FeatureLevel.V13) ? Time.LATEST_MS : 0),
         rule ->
             reachMs.computeIfAbsent(rule, name -> catalog.ruleSet().history().of(name).reachMs()));
   }

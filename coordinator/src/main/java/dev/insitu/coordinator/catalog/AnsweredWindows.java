@@ -49,27 +49,31 @@ public final class AnsweredWindows {
 
   /**
    * One gap for each rule that has waited for a site in the span of its gap, because it waits for
-   * all sites. Only the versions count that end by the given instant.
+   * all sites. Only the versions count that end by the given instant. In a lane with a grace, both
+   * tell when windows fall due.
    */
   public Collection<Command.Gap> heldBack(Command.Gap ofSite, long endingByMs) {
     Map<String, Command.Gap> gaps = new TreeMap<>();
-    for (LaneSpec.Member member : lanes.members().filter(it -> !it.preparing()).toList()) {
-      Rule rule = rules.ruleOf(member);
-      long fromMs = Math.max(ofSite.fromMs(), member.fromMs());
-      long untilMs = Math.min(ofSite.untilMs(), member.untilMs());
-      if (rule.waitsForAllSites()
-          && rule.covers(ofSite.site())
-          && member.untilMs() <= endingByMs
-          && fromMs <= untilMs) {
-        Command.Gap other = gaps.get(rule.name());
-        gaps.put(
-            rule.name(),
-            new Command.Gap(
-                Command.Gap.ALL_SITES,
-                other == null ? fromMs : Math.min(fromMs, other.fromMs()),
-                other == null ? untilMs : Math.max(untilMs, other.untilMs()),
-                ofSite.raisedAtMs(),
-                rule.name()));
+    for (LaneSpec lane : lanes.all()) {
+      for (LaneSpec.Member member : lane.members()) {
+        Rule rule = rules.ruleOf(member);
+        long fromMs = Math.max(ofSite.fromMs() - lane.graceMs(), member.fromMs());
+        long untilMs = Math.min(ofSite.untilMs(), member.untilMs());
+        if (!member.preparing()
+            && rule.waitsForAllSites()
+            && rule.covers(ofSite.site())
+            && Math.min(Time.MAX_TIME, member.untilMs() + lane.graceMs()) <= endingByMs
+            && fromMs <= untilMs) {
+          Command.Gap other = gaps.get(rule.name());
+          gaps.put(
+              rule.name(),
+              new Command.Gap(
+                  Command.Gap.ALL_SITES,
+                  other == null ? fromMs : Math.min(fromMs, other.fromMs()),
+                  other == null ? untilMs : Math.max(untilMs, other.untilMs()),
+                  ofSite.raisedAtMs(),
+                  rule.name()));
+        }
       }
     }
     return gaps.values();

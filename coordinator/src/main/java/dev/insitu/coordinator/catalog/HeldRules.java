@@ -74,13 +74,19 @@ public record HeldRules(List<Held> all, FeatureLevel level, long foundedMs) {
                   rule,
                   Time.MAX_TIME,
                   false,
-                  choice.kept()));
+                  choice.kept(),
+                  LaneSpec.graceOf(rule, held.level())));
     }
     return Optional.empty();
   }
 
   /** A member of a lane. */
-  public record Held(int lane, Rule rule, long untilMs, boolean preparing, @Nullable Kept kept) {}
+  public record Held(
+      int lane, Rule rule, long untilMs, boolean preparing, @Nullable Kept kept, long graceMs) {
+    public Held(int lane, Rule rule, long untilMs, boolean preparing, @Nullable Kept kept) {
+      this(lane, rule, untilMs, preparing, kept, 0);
+    }
+  }
 
   /** The {@link LaneSpec.Keep} of a long lane, parsed. */
   public record Kept(Rule selection, long countsFromMs) {}

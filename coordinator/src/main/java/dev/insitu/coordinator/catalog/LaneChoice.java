@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Where a new version goes: into a lane that has the sites' events and claims ready for it, or else
- * into a new one. Short and long rules never share a lane.
+ * into a new one. Short and long rules never share a lane, and neither do those with different
+ * graces.
  *
  * @param lane empty for a new one
  * @param kept null for a short lane
@@ -30,7 +31,7 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
   static LaneChoice of(HeldRules held, Rule rule, long fromMs) {
     FeatureLevel level = held.level();
     if (!level.allows(FeatureLevel.V9) || !Selection.isNeededBy(rule)) {
-      return among(held.all(), null, rule, fromMs);
+      return among(held.all(), null, rule, fromMs, level);
     }
     List<Held> covering =
         held.all().stream()
@@ -57,9 +58,11 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
     if (continued.isPresent()) {
       Held before = continued.get();
       // One that has counted all events hands on the instant of a cluster's first rules.
-      return before.rule().fromNow()
+      HeldRules.Kept kept =
+          new HeldRules.Kept(selectionOf(before), Math.max(FIRST_MS, countsFromMs(before)));
+      return before.rule().fromNow() && before.graceMs() == LaneSpec.graceOf(rule, level)
           ? new LaneChoice(OptionalInt.of(before.lane()), before.kept())
-          : among(covering, new HeldRules.Kept(selectionOf(before), FIRST_MS), rule, fromMs);
+          : among(covering, kept, rule, fromMs, level);
     }
     // Another rule's wider selection is worth having only for its earlier events.
     boolean looksBack = !rule.fromNow() && fromMs > Time.MIN_TIME;
@@ -80,15 +83,17 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
             .map(LaneChoice::selectionOf)
             .orElse(rule);
     long countsFromMs = rule.fromNow() ? Math.max(fromMs, FIRST_MS) : Time.MIN_TIME;
-    return among(covering, new HeldRules.Kept(selection, countsFromMs), rule, fromMs);
+    return among(covering, new HeldRules.Kept(selection, countsFromMs), rule, fromMs, level);
   }
 
-  static LaneChoice among(List<Held> held, HeldRules.@Nullable Kept kept, Rule rule, long fromMs) {
+  static LaneChoice among(
+      List<Held> held, HeldRules.@Nullable Kept kept, Rule rule, long fromMs, FeatureLevel level) {
     return new LaneChoice(
         held.stream()
             .filter(it -> Objects.equals(specOf(it.kept()), specOf(kept)))
             .filter(it -> kept != null || Lane.haveSameKeys(rule, it.rule()))
-            .filter(it -> reaches(it, rule, fromMs))
+            .filter(
+                it -> it.graceMs() == LaneSpec.graceOf(rule, level) && reaches(it, rule, fromMs))
             .mapToInt(Held::lane)
             .findFirst(),
         kept);

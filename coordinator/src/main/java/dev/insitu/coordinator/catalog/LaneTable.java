@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -63,8 +64,8 @@ final class LaneTable {
   }
 
   /** Returns the id of a new lane, which must be given a member at once. */
-  int open(Plan plan, LaneSpec.@Nullable Keep keep) {
-    lanes.put(nextLane, new LaneSpec(nextLane, plan, List.of(), keep));
+  int open(Plan plan, LaneSpec.@Nullable Keep keep, long graceMs) {
+    lanes.put(nextLane, new LaneSpec(nextLane, plan, List.of(), keep, graceMs));
     return nextLane++;
   }
 
@@ -100,8 +101,31 @@ final class LaneTable {
 
   /** Drops these members, and then the lanes that are empty. */
   void remove(Predicate<LaneSpec.Member> chosen) {
+    remove((lane, member) -> chosen.test(member));
+  }
+
+  /**
+   * Drops the members that had ended by this instant, less their lane's grace, if there are any.
+   */
+  boolean removeEndedBefore(long timeMs) {
+    long before = members().count();
+    remove((lane, member) -> member.untilMs() + lane.graceMs() < timeMs);
+    return members().count() < before;
+  }
+
+  long longestGraceMs() {
+    return lanes.values().stream().mapToLong(LaneSpec::graceMs).max().orElse(0);
+  }
+
+  /** For a level whose formats lack them. */
+  void dropGraces() {
+    lanes.replaceAll((id, lane) -> new LaneSpec(id, lane.plan(), lane.members(), lane.keep()));
+  }
+
+  private void remove(BiPredicate<LaneSpec, LaneSpec.Member> chosen) {
     lanes.replaceAll(
-        (id, lane) -> lane.with(lane.members().stream().filter(chosen.negate()).toList()));
+        (id, lane) ->
+            lane.with(lane.members().stream().filter(it -> !chosen.test(lane, it)).toList()));
     lanes.values().removeIf(lane -> lane.members().isEmpty());
     nextMembers.keySet().retainAll(lanes.keySet());
   }
@@ -123,7 +147,9 @@ final class LaneTable {
 
   private void addAnew(List<LaneSpec> specs) {
     for (LaneSpec lane : specs) {
-      lanes.put(nextLane, new LaneSpec(nextLane, lane.plan(), lane.members(), lane.keep()));
+      lanes.put(
+          nextLane,
+          new LaneSpec(nextLane, lane.plan(), lane.members(), lane.keep(), lane.graceMs()));
       nextMembers.put(
           nextLane, lane.members().stream().mapToInt(LaneSpec.Member::id).max().orElseThrow() + 1);
       nextLane++;

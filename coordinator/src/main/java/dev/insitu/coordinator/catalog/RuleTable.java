@@ -118,7 +118,12 @@ final class RuleTable {
       for (LaneSpec.Member member : lane.members()) {
         all.add(
             new HeldRules.Held(
-                lane.id(), ruleOf(member), member.untilMs(), member.preparing(), kept));
+                lane.id(),
+                ruleOf(member),
+                member.untilMs(),
+                member.preparing(),
+                kept,
+                lane.graceMs()));
       }
     }
     return new HeldRules(all, level.get(), foundedMs.getAsLong());
@@ -464,9 +469,11 @@ final class RuleTable {
         archived
             .map(
                 keep ->
-                    LaneChoice.among(held().all(), keptBy(keep), version.rule(), version.fromMs()))
+                    LaneChoice.among(
+                        held().all(), keptBy(keep), version.rule(), version.fromMs(), level.get()))
             .orElseGet(() -> LaneChoice.of(held(), version.rule(), version.fromMs()));
-    int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep()));
+    long graceMs = LaneSpec.graceOf(version.rule(), level.get());
+    int lane = choice.lane().orElseGet(() -> lanes.open(plan.get(), choice.keep(), graceMs));
     parsed.put(version.rule().text(), version.rule());
     lanes.add(
         lane,

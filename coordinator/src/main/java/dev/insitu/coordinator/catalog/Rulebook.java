@@ -253,6 +253,9 @@ public final class Rulebook {
   }
 
   private void setLevel(FeatureLevel level) {
+    if (!level.allows(FeatureLevel.V13)) {
+      lanes.dropGraces();
+    }
     extras =
         level == FeatureLevel.V8
             ? CatalogExtras.getDefaultInstance()
@@ -307,9 +310,8 @@ public final class Rulebook {
   /** Drops the members, and then the lanes, whose last window is no longer judged. */
   public void expire(long nowMs) {
     long floorMs = nowMs - Time.KEPT_MS;
-    if (lanes.members().anyMatch(member -> member.untilMs() < floorMs)) {
-      lanes.remove(member -> member.untilMs() < floorMs);
-      rules.forgetBefore(floorMs);
+    if (lanes.removeEndedBefore(floorMs)) {
+      rules.forgetBefore(floorMs - lanes.longestGraceMs());
       publish(catalog.changedMs());
     }
   }

@@ -40,7 +40,8 @@ public final class DeletedRuleGaps {
       return;
     }
     for (LaneRule member : state.lane().members()) {
-      if (member.untilMs() < environment.alertLog().settledMs() - Time.KEPT_MS) {
+      if (member.untilMs() + state.lane().graceMs()
+          < environment.alertLog().settledMs() - Time.KEPT_MS) {
         long fromMs = state.due().giveUp(member);
         if (fromMs < Time.MAX_TIME) {
           state

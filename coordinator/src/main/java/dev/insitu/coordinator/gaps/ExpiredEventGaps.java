@@ -36,19 +36,20 @@ public final class ExpiredEventGaps {
         context
             .allowances()
             .keptFromMs(rule)
-            .forEach((site, fromMs) -> propose(rule, site, fromMs, context.nowMs()));
+            .forEach((site, fromMs) -> propose(rule, site, fromMs, context));
       }
     }
   }
 
-  private void propose(LaneRule rule, SiteId site, long keptFromMs, long nowMs) {
+  private void propose(LaneRule rule, SiteId site, long keptFromMs, EvaluationContext context) {
+    long nowMs = context.nowMs();
     long untilMs = Math.min(keptFromMs + rule.withinMs(), rule.untilMs());
     long begunMs = Math.min(alertLog.begunMs(site.name()), keptFromMs);
     // A cluster's first rules are in force from the beginning of time.
     long fromMs = Math.max(rule.fromMs(), Math.max(0, begunMs - Time.EVALUATED_MS));
     Command.Gap gap = new Command.Gap(site.name(), fromMs, untilMs, nowMs, rule.rule().name());
     if (!rule.isPreparing()
-        && untilMs > Math.max(rule.fromMs(), nowMs - Time.KEPT_MS)
+        && untilMs > Math.max(rule.fromMs(), nowMs - Time.KEPT_MS - context.lane().graceMs())
         && !alertLog.hasRuleGap(gap)) {
       ticket = proposer.propose(gap);
     }

@@ -10,6 +10,7 @@ import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
@@ -145,14 +146,22 @@ public final class GapTracker {
     for (Command.Checkpoint start : checkpointsOf(shards)) {
       for (Command.Checkpoint.OpenKey key : start.openKeys()) {
         long listedMs = topology.timeOf(start.beat());
-        long firstMs = Math.max(key.fromMs(), listedMs - Time.EVALUATED_MS);
+        long fromMs = key.fromMs() + graceMs(key.lane());
+        long firstMs = Math.max(fromMs, listedMs - Time.EVALUATED_MS);
         // Ends that begin at the horizon were opened from the beginning of time, not by an event.
-        long eventMs = key.fromMs() == firstMs ? firstMs : listedMs - Time.LATEST_MS;
+        long eventMs = fromMs == firstMs ? firstMs : listedMs - Time.LATEST_MS;
         if (start.laggards().isEmpty() && isTooOld(eventMs, nowMs)) {
           streams.all().forEach(stream -> note(stream.site, firstMs));
         }
       }
     }
+  }
+
+  private long graceMs(int lane) {
+    return alertLog.catalog().lanes().stream()
+        .filter(spec -> spec.id() == lane)
+        .mapToLong(LaneSpec::graceMs)
+        .sum();
   }
 
   private void note(SiteId site, long fromMs) {

@@ -524,7 +524,7 @@ public final class ShardDispatcher {
       entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.level());
       long openedFromMs = rule.joinsRunningLane() ? rule.fromMs() : Time.MAX_TIME;
       // A site forgets the steps that no window holds any more, which is no rise.
-      long floorMs = polledMs - Time.KEPT_MS - entry.lane.withinMs();
+      long floorMs = entry.lane.neededFromMs(polledMs);
       if (!restated) {
         rescan(
             Shards.ALL,

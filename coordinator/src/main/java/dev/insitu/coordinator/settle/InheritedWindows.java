@@ -60,8 +60,8 @@ public final class InheritedWindows {
   }
 
   /**
-   * Owes a gap record for those that may expire before they are found. After a SETTLE of an hour,
-   * that takes an outage of only minutes. Call it before each checkpoint.
+   * Owes a gap record for those that may expire before they are found. Call it before each
+   * checkpoint.
    */
   public void oweGapIfExpired(List<SiteId> absent, boolean isRescanning) {
     awaited = absent.isEmpty() ? awaited : absent;

@@ -578,7 +578,7 @@ public final class LaneEvaluator {
     if (blocked != null
         && blocked.firstMs() < context.horizonMs()
         && !key.backlog.ownsGap(context.nowMs())
-        && key.safeFromExpiryMs - Time.EVALUATED_MS < context.horizonMs()) {
+        && key.safeFromExpiryMs < context.nowMs() - Time.EARLIEST_MS) {
       // Ends that were opened from the beginning of time expire too, though no event lies there.
       long eventMs = state.firstEventMs(key, blocked);
       for (KeyState.Party party : key.state.parties()) {

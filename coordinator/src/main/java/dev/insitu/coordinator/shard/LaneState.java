@@ -142,7 +142,7 @@ public final class LaneState {
    * gets no turns, so its pending ends have waited for a lagging rule only since that lag began.
    */
   void noteIfSafeFromExpiry(OpenKey key) {
-    long oldMs = context.nowMs() - Time.EVALUATED_MS;
+    long oldMs = context.horizonMs() + Time.EARLIEST_MS;
     // Ends that are in the background may come back undecided, so their wait goes on.
     Span waiting =
         key.hull(
@@ -672,8 +672,7 @@ public final class LaneState {
   /** Drops what no window that is still evaluated can hold. */
   void expire(String key) {
     if (!open.contains(key)) {
-      store.expire(
-          lane(), key, context.nowMs() - Time.KEPT_MS - lane().withinMs(), evictBeforeMs());
+      store.expire(lane(), key, lane().neededFromMs(context.nowMs()), evictBeforeMs());
     }
   }
 

@@ -334,7 +334,8 @@ final class RuleEvaluator {
 
   private void recordPending(Obligation owed, Span pending, EvaluationContext context) {
     OpenKey key = owed.key;
-    long fromMs = state.owedFromMs(key, pending);
+    // A site's debts are dated so that they expire alike.
+    long fromMs = state.owedFromMs(key, pending) + context.lane().graceMs();
     long eventMs = state.firstEventMs(key, pending);
     for (SiteId site : context.unheard()) {
       environment.output().accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat));

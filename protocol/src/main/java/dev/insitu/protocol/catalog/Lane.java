@@ -252,6 +252,16 @@ public final class Lane {
     return withinMs;
   }
 
+  /** See {@link LaneSpec}. */
+  public long graceMs() {
+    return spec.graceMs();
+  }
+
+  /** No window that is still evaluated holds an event from before the returned instant. */
+  public long neededFromMs(long nowMs) {
+    return nowMs - Time.KEPT_MS - graceMs() - withinMs;
+  }
+
   /** No rule needs an event dated and saved from this instant on. Finite once all are retired. */
   public long untilMs() {
     return untilMs;

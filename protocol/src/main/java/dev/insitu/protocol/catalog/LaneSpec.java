@@ -14,8 +14,17 @@ import org.jspecify.annotations.Nullable;
  * pushed events. Rules join and leave while the lane runs.
  *
  * @param keep what sites archive for it, if it is a long lane
+ * @param graceMs its windows are evaluated, and all that they need is kept, for so much longer than
+ *     {@link Time} says. See {@link #graceOf}.
  */
-public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep keep) {
+public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep keep, long graceMs) {
+  /** The slack beyond the hour already leaves room for this much. */
+  private static final long SHORT_SETTLE_MS = Time.EVALUATED_MS - Time.LATEST_MS;
+
+  public LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep keep) {
+    this(id, plan, members, keep, 0);
+  }
+
   public LaneSpec(int id, Plan plan, List<Member> members) {
     this(id, plan, members, null);
   }
@@ -82,11 +91,21 @@ public record LaneSpec(int id, Plan plan, List<Member> members, @Nullable Keep k
   }
 
   public LaneSpec with(List<Member> others) {
-    return new LaneSpec(id, plan, others, keep);
+    return new LaneSpec(id, plan, others, keep, graceMs);
   }
 
   public LaneSpec keeping(@Nullable Keep other) {
-    return new LaneSpec(id, plan, members, other);
+    return new LaneSpec(id, plan, members, other, graceMs);
+  }
+
+  /**
+   * The grace of the lane that a rule joins. A site has an hour to return from when a window falls
+   * due, which a long SETTLE puts off.
+   */
+  public static long graceOf(Rule rule, FeatureLevel level) {
+    return level.allows(FeatureLevel.V13) && rule.settleMs() > SHORT_SETTLE_MS
+        ? rule.settleMs()
+        : 0;
   }
 
   /** See {@link Keep}. */

@@ -7,6 +7,7 @@ import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Projection;
@@ -46,6 +47,8 @@ public final class Plain {
 
   /** Since level 9, it stands before the plan of a long lane. */
   private static final int LONG_LANE = 64;
+
+  private static final int WITH_GRACE = 65;
 
   private Plain() {}
 
@@ -352,6 +355,10 @@ public final class Plain {
 
   private static void writeLane(ByteWriter out, LaneSpec lane) {
     out.writeVarLong(lane.id());
+    if (lane.graceMs() > 0) {
+      out.writeByte(WITH_GRACE);
+      out.writeVarLong(lane.graceMs());
+    }
     LaneSpec.Keep keep = lane.keep();
     if (keep != null) {
       out.writeByte(LONG_LANE);
@@ -366,11 +373,14 @@ public final class Plain {
   private static LaneSpec readLane(ByteReader in) {
     int id = in.readVarInt();
     int first = in.readByte();
+    long graceMs = first == WITH_GRACE ? in.readVarLong() : 0;
+    require(graceMs >= 0 && graceMs <= Time.LATEST_MS, "no SETTLE is that long");
+    first = first == WITH_GRACE ? in.readByte() : first;
     LaneSpec.Keep keep =
         first == LONG_LANE ? new LaneSpec.Keep(in.readString(), in.readSignedLong()) : null;
     int plan = keep == null ? first : in.readByte();
     require(plan >= 0 && plan < Plan.values().length, "there is no such plan");
-    return new LaneSpec(id, Plan.values()[plan], in.readList(() -> readMember(in)), keep);
+    return new LaneSpec(id, Plan.values()[plan], in.readList(() -> readMember(in)), keep, graceMs);
   }
 
   private static void writeMember(ByteWriter out, LaneSpec.Member member) {

@@ -86,7 +86,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   /** How long one poll may spend on indexing after a replay, when no client is waiting. */
   private static final long CATCH_UP_MS = 200;
 
-  private static final String ASKING_FOR_TIME = "this member is asking the coordinators for the time";
+  private static final String ASKING_FOR_TIME =
+      "this member is asking the coordinators for the time";
 
   private static final String LOST_DISKS =
       "this site's disks lack events that it had acknowledged, as the coordinators or a sender know. Put back"

@@ -83,7 +83,7 @@ public final class Archives {
       archives.put(id, archive);
       if (catalog.level().allows(FeatureLevel.V12)) {
         archive.keepsLookedUp = filled.size() < lane.lists().size();
-        if (lane.withinMs() > Time.LONGEST_WHOLE_WINDOW_MS) {
+        if (lane.withinMs() + lane.graceMs() > Time.LONGEST_WHOLE_WINDOW_MS) {
           beginReselection(archive, rows, catalog.level(), nowMs);
         }
       }

@@ -85,7 +85,7 @@ public final class InvariantAudit {
               .toList();
       cache.rules().stream()
           .filter(RuleState::isOpen)
-          .forEach(rule -> audit(key, cache.find(key), rule, events));
+          .forEach(rule -> audit(cache, key, cache.find(key), rule, events));
     }
     lane.changed.clear();
   }
@@ -109,7 +109,11 @@ public final class InvariantAudit {
   }
 
   private void audit(
-      String key, @Nullable KeyHistory history, RuleState rule, List<SavedEvent> events) {
+      LaneCache cache,
+      String key,
+      @Nullable KeyHistory history,
+      RuleState rule,
+      List<SavedEvent> events) {
     Terms terms = history == null ? Terms.SILENT : history.terms;
     Steps ceiling = terms.of(rule.id()).ceiling(rule.allowance());
     List<Event> unsent = unsent(history, rule, events);
@@ -119,7 +123,7 @@ public final class InvariantAudit {
         first++;
       }
       int level = ceiling.at(endMs);
-      if (endMs >= state.closedMs() - Time.EVALUATED_MS
+      if (endMs >= state.closedMs() - Time.EVALUATED_MS - cache.lane().graceMs()
           && !fits(rule.rule, unsent.subList(first, last + 1), level)) {
         breaches.accept(
             "at %d, %s keeps more of %s/%s in the window that ends at %d than its level %d admits"

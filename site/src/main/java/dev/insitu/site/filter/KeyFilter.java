@@ -162,7 +162,10 @@ public final class KeyFilter {
                     saved.countsFor(rule.rule()) && !pushes.isKnownTo(rule.rule(), saved.seq()))
             .forEach(saved -> push(rule, saved));
       } else if (fromMs < Time.MAX_TIME) {
-        enforce(rule, Math.max(fromMs, nowMs - Time.KEPT_MS - rule.rule().withinMs()));
+        enforce(
+            rule,
+            Math.max(
+                fromMs, nowMs - Time.KEPT_MS - cache.lane().graceMs() - rule.rule().withinMs()));
       }
       liftDeferred(rule);
     }

@@ -442,7 +442,8 @@ public final class LaneCache {
    * As in {@link Statement.Allowance}. Only a window longer than the lane's last can reach so far.
    */
   public long keptFromMs(LaneRule rule, long nowMs) {
-    long neededMs = Math.max(rule.fromMs(), nowMs - Time.KEPT_MS) - rule.withinMs();
+    long neededMs =
+        Math.max(rule.fromMs(), nowMs - Time.KEPT_MS - lane.graceMs()) - rule.withinMs();
     boolean swept =
         neededMs < sweptBeforeMs
             && store.oldestSavedAfter(neededMs - 2 * Time.EARLIEST_MS) < sweptBeforeMs;
@@ -457,6 +458,6 @@ public final class LaneCache {
 
   /** Events before this instant no longer matter. */
   public long floorMs(long nowMs) {
-    return Math.min(reservedFromMs, nowMs - Time.KEPT_MS - lane.withinMs());
+    return Math.min(reservedFromMs, lane.neededFromMs(nowMs));
   }
 }

@@ -23,6 +23,9 @@ public sealed interface Receipt {
   /** The batch waited so long on its way that one of its events is now over an hour old. */
   record TooOld() implements Receipt {}
 
-  /** The entry met a checkpoint or was far behind the log, and the batch was not saved. It should go into a new entry. */
+  /**
+   * The entry met a checkpoint or was far behind the log, and the batch was not saved. It should go
+   * into a new entry.
+   */
   record TryAgain() implements Receipt {}
 }

@@ -451,7 +451,7 @@ public final class SiteState {
     long wantedMs = keepsSpareEvents() ? catalog.wantedWindowMs() : 0;
     long floorMs = Math.min(reservedFromMs, closedMs() - Time.KEPT_MS - wantedMs);
     for (Lane lane : awaitingLists) {
-      floorMs = Math.min(floorMs, closedMs() - Time.KEPT_MS - lane.withinMs());
+      floorMs = Math.min(floorMs, lane.neededFromMs(closedMs()));
     }
     Map<Archive, Long> archiveFloorsMs = new LinkedHashMap<>();
     for (LaneCache cache : lanes()) {
@@ -490,12 +490,12 @@ public final class SiteState {
   /**
    * The longest window for which the lane needs all of the site's events, or 0. A long lane does
    * only until its archive has been filled. Its rules of up to a day also do until its lists are,
-   * since their events are then selected anew.
+   * since their events are then selected anew. A lane's grace counts as a part of its windows.
    */
   private long wholeWindowMs(LaneCache cache) {
     Lane lane = cache.lane();
     if (cache.archive() == null || cache.rules().stream().noneMatch(RuleState::isOpen)) {
-      return lane.withinMs();
+      return lane.withinMs() + lane.graceMs();
     } else if (catalog.extras().getFilledListsList().containsAll(lane.lists())) {
       return 0;
     }
@@ -503,7 +503,11 @@ public final class SiteState {
         catalog.level().allows(FeatureLevel.V12)
             ? lane.members().stream().mapToLong(LaneRule::withinMs)
             : LongStream.of(lane.withinMs());
-    return windowsMs.filter(withinMs -> withinMs <= Time.LONGEST_WHOLE_WINDOW_MS).max().orElse(0);
+    return windowsMs
+        .map(withinMs -> withinMs + lane.graceMs())
+        .filter(withinMs -> withinMs <= Time.LONGEST_WHOLE_WINDOW_MS)
+        .max()
+        .orElse(0);
   }
 
   /** Whether events are kept for rules that were refused, or that the site has not heard of. */

@@ -207,7 +207,10 @@ public final class Responder {
    */
   public void shrink(int level) {
     if (rules.stream()
-        .anyMatch(rule -> GiantKey.is(cache, rule.state(), key, nowMs - Time.KEPT_MS))) {
+        .anyMatch(
+            rule ->
+                GiantKey.is(
+                    cache, rule.state(), key, nowMs - Time.KEPT_MS - cache.lane().graceMs()))) {
       return;
     }
     if (!isCheapToRead()) {

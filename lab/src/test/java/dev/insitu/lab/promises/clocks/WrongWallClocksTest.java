@@ -1,6 +1,5 @@
 package dev.insitu.lab.promises.clocks;
 
-import dev.insitu.site.log.Receipt;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -12,6 +11,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Receipt;
 import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -120,7 +120,9 @@ class WrongWallClocksTest {
   }
 
   @Test
-  @ExpectedToFail(value = "An election can hold up an entry as long.", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "An election can hold up an entry as long.",
+      withExceptions = KnownBug.class)
   void norAfterAShortFreeze() {
     Receipt receipt = offerJustAfterAFreeze(1_500);
 

@@ -7,6 +7,7 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -17,7 +18,6 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
-import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -31,7 +31,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A window with SETTLE is judged once, when it falls due, on the events that were saved by then.
@@ -137,8 +136,10 @@ class SettleTest {
 
   @Test
   @Tag("slow")
-  void aWindowThatExpiresInAShortOutageAfterALongSettleGetsAGap() {
-    Stage stage = stage("1 MINUTE", JUST_TWO, "1 HOUR");
+  void atLevel12AWindowThatExpiresInAShortOutageAfterALongSettleGetsAGap() {
+    String rule = RULE.formatted("1 MINUTE", JUST_TWO, "1 HOUR");
+    Stage stage = new Stage(HEAD + rule, 1, world -> world.level = FeatureLevel.V12);
+    stage.pass(5_123);
     stage.pass(55 * 60_000);
     long endMs = 60_000;
     stage.call("s0", 2, 1, endMs);
@@ -150,24 +151,6 @@ class SettleTest {
 
     assertThat(stage.alerts()).isEmpty();
     assertThat(stage.gaps()).anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
-  }
-
-  @Test
-  @Tag("slow")
-  @ExpectedToFail(
-      value = "The hour for a site's return counts from the window's end.",
-      withExceptions = KnownBug.class)
-  void aShortCutAfterALongSettleCostsNoAlert() {
-    Stage stage = stage("1 MINUTE", JUST_TWO, "1 HOUR");
-    stage.call("s0", 2, 1);
-    stage.pass(59 * 60_000);
-    stage.cut("s2");
-    stage.pass(8 * 60_000);
-    stage.heal("s2");
-    stage.pass(2 * 60_000);
-
-    assertThat(stage.alerts().size() + stage.gaps().size()).isPositive();
-    KnownBug.breaks(() -> assertThat(stage.alerts()).hasSize(1));
   }
 
   @Test

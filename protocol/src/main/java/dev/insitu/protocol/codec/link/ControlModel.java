@@ -195,7 +195,8 @@ final class ControlModel {
         (int) number(Field.LANE, given.id()),
         constants.code(PLAN, given.plan(), Plan.values()),
         counts.list(0, given.members(), BLANK_MEMBER, this::member),
-        hasLongLanes ? keep(given.keep()) : null);
+        hasLongLanes ? keep(given.keep()) : null,
+        coder.format() < FeatureLevel.V13.linkFormat() ? 0 : bound(given.graceMs()));
   }
 
   private LaneSpec.@Nullable Keep keep(LaneSpec.@Nullable Keep given) {
