@@ -390,6 +390,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An edit that dropped a list, or added `FROM NOW`, forgot a rule's history](edit-that-drops-a-list.md)
 - [A cut-off site used a list's entry after it had expired](expired-entry-at-a-cut-off-site.md)
 - [Two cuts with a short return between them gave a needless gap](short-returns-added-up.md)
+- [After a long SETTLE, a cut of minutes turned a match into a gap](long-settle-and-a-short-cut.md)
+- [A member that had been frozen saved events at wrong times](frozen-member-misdated-a-batch.md)
+- [Open bugs in which a match expires before it can be judged](matches-that-expire.md)
 - [A cut-off site skipped a list's first version](site-skipped-a-first-version.md)
 - [Edits of long rules that were refused, or counted anew](edits-of-long-rules.md)
 - [Events from before `FROM NOW` held that rule's matches](held-by-uncounted-events.md)

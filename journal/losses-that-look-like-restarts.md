@@ -10,6 +10,7 @@ In each of these, the nodes see just the same in a harmless history and in a har
 | A site that is rolled back while cut off uses `seq` again. | A cut-off site that was only rebooted. | Jump at each restart that no coordinator confirms. A site must go on saving while cut off, and number without gaps. | `LostSiteLogTest` |
 | The loss of all disks of a site and of the coordinators goes unnoticed. | A new cluster. | Keep a mark beside the deployment file. A node writes nothing lasting outside its data folder, and a new machine would lack the mark too. A restore of a backup does leave a `gap`. | `LostSiteLogTest` |
 | A held-up change without headers undoes a later one. | [A new change with the same bytes.](abandoned-rule-change.md#why-no-server-can-do-without-the-header) | Answer 428. That breaks every client which sends the documented plain `PUT` or `DELETE`. | `RuleChangesTest` |
+| An event that was dated ahead, and then lost or removed unreported, is missing from a `SETTLE` window that begins up to a minute after the loss. | The same loss without that event, in which the window is a true match. No node has a trace of either. | Judge no window that begins in that minute. After every loss a further minute of true matches would get only the `gap`, for the sake of an event that hardly any sender makes. The `gap` already spans that minute, so a reader can tell which alerts to doubt. | `SettleWithLostEventsTest` |
 | A removed site that is cut off goes on acknowledging events. | A site that is only cut off. | Let `site remove` refuse an unheard site. The command only edits a file, which takes effect at a later restart, and the cut can begin in between. A dead site is unheard too, and must stay removable. | `SiteListTest` |
 
 ## One that could be fixed, but only by a new design

@@ -38,4 +38,4 @@ A corrected batch is about 13 bytes larger in the log.
 
 Coordinators that were all frozen [catch up with the sites](time-that-the-coordinators-lost.md). If the sites were frozen too, cluster time stays behind. The only sign is that all wall clocks step ahead, and the same happens when a time server
 goes wrong, which must not move cluster time. No node can tell the two apart, so we left it, with a test in `ClusterClockTest` that is expected to fail.
-A frozen member whose wall clock stood still too misdates what it takes before it sees the next beat in its log.
+A frozen member whose wall clock stood still too misdates what it takes before it sees the next beat in its log, which [refuses such batches](frozen-member-misdated-a-batch.md).

@@ -22,8 +22,8 @@ A trailing `NOT` can wait for 31 days, and no site says a word when it falls due
 | Shifting the engine's ends by `SETTLE` | Alerts, pending rows and versions all go by the true end. |
 | **Close the key, and keep its name in a queue by beat** | Chosen. A checkpoint names those due within a minute, and a new owner rescans for the rest. |
 
-`SETTLE` is at most an hour, which is as late as an event can be. Windows are evaluated for 66 minutes, so after a `SETTLE` of an hour, an outage of six minutes loses one.
-The gap records did not know that. We found it by reading, and `InheritedWindows` now owes that gap.
+`SETTLE` is at most an hour, which is as late as an event can be. Windows were evaluated for 66 minutes, so after a `SETTLE` of an hour, an outage of six minutes lost one. [That time now counts from when they fall due.](long-settle-and-a-short-cut.md)
+The gap records did not know of such losses. We found it by reading, and `InheritedWindows` now owes that gap.
 
 ## Exact probabilities
 
