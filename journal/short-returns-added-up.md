@@ -12,6 +12,8 @@ The ages of reported events were remembered for up to two minutes. The second cu
 The shards' checkpoints prove what the timers only assumed: that nothing waits of all that was reported before some beat (`GapTracker.decidedBeat`). Ages are forgotten up to that beat,
 and a site is settled as soon as that beat has passed its return. It costs one small entry in the log for each return.
 
+At first only a site with a debt in the log was settled early. On real processes, a cut that the coordinators had slept through left none, and the gap came back. So a site that has not been settled for five minutes counts too.
+
 ## What is left
 
 A return that ends before the next checkpoints, which takes up to about 12 s, still adds to the cut before it. So does one while another site is away. The log then has no proof that the backlog was decided,

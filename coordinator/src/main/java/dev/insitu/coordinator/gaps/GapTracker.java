@@ -228,10 +228,15 @@ public final class GapTracker {
    */
   private boolean endsADebt(long decidedBeat) {
     return streams.all().stream()
-        .filter(stream -> alertLog.owedFromMs(stream.site.name()) < Time.MAX_TIME)
-        .filter(stream -> !debts.containsKey(stream))
+        .filter(stream -> isHeldAgainst(stream.site.name()) && !debts.containsKey(stream))
         .map(stream -> topology.beatOf(stream.changedMs))
         .anyMatch(returnBeat -> settledAfterBeat <= returnBeat && returnBeat < decidedBeat);
+  }
+
+  /** Whether the log has a debt of the site, or has not settled it for some minutes. */
+  private boolean isHeldAgainst(String site) {
+    return alertLog.owedFromMs(site) < Time.MAX_TIME
+        || topology.timeOf(alertLog.settledBeat(site)) < alertLog.settledMs() - 5 * MINUTE_MS;
   }
 
   /**
