@@ -44,6 +44,9 @@ final class ListChanges {
   private static final List<String> TEXTS =
       List.of("a", "ab", "b", "ba", "k", "k0", "k1", "k2", "s0", "s1", "s2");
 
+  /** No site may drop an entry sooner than this after its expiry, whatever it says. */
+  private static final long EXPIRY_GRACE_MS = 5_000;
+
   private record Version(String list, ListVersion version) {}
 
   private record Place(String site, long seq) {}
@@ -170,7 +173,7 @@ final class ListChanges {
       if (named.expiredByMs() > Time.MIN_TIME) {
         entries = new HashSet<>(entries);
         for (ListEntry entry : Objects.requireNonNull(expiring.get(version))) {
-          if (entry.getExpiresMs() <= Math.min(named.expiredByMs(), receipt.savedAtMs())) {
+          if (entry.getExpiresMs() <= Math.min(named.expiredByMs(), receipt.savedAtMs() - EXPIRY_GRACE_MS)) {
             entries.remove(entry.getText());
           }
         }

@@ -468,7 +468,7 @@ public final class SiteState {
             Math.max(floorMs, closedMs() - Time.KEPT_MS - Time.LONGEST_WHOLE_WINDOW_MS));
     archiveFloorsMs.forEach(
         (archive, ownMs) -> {
-          archive.keepCandidates(catalog.level(), closedSeq, closedMs() + 2 * Time.EARLIEST_MS);
+          archive.keepCandidates(catalog.level(), closedSeq, savedAtMs + 2 * Time.EARLIEST_MS);
           archive.reselect(lists, closedMs());
           archive.discountLeap(leapMs, closedMs());
           archive.expireBefore(ownMs - 2 * Time.EARLIEST_MS);

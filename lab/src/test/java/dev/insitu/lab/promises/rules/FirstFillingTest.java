@@ -169,15 +169,11 @@ class FirstFillingTest {
         stage,
         new Command.Envelope(
             CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(13)).build()));
-    stage.pass(3 * 60_000);
-    stage.save("s0", List.of("+2", "+2"), 1, stage.active().nowMs());
-    fillAfterTwoOldCalls(stage);
-    stage.pass(40_000);
-    stage.save("s0", List.of("+2"), 1, stage.active().nowMs());
     stage.pass(5_000);
+    fillAfterTwoOldCalls(stage);
+    callAgain(stage);
 
-    // The window reaches back before the raise, so only a certain hit has a known probability.
-    assertThat(stage.alerts()).extracting(Command.Alert::probability).containsExactly(1.0);
+    assertOnlyAlerts(stage, "week+2");
   }
 
   private static Stage atLevel12(String rule) {
