@@ -87,4 +87,5 @@ Next we would let a site withdraw all pushes of a rule that has ended with one s
 ## What is left
 
 - A key that other rules have pushed, and that is also a hit of a lagging rule, stays open and unpacked until that rule's watermark passes it, [unless memory is short](keys-that-wait-for-a-lagging-rule.md).
-- The gap for matches that expired names the site, and not the rule that lagged.
+- The gap for matches that expired names the site, and not the rule that lagged. We tried naming the rule where all of a key's expired ends are of lagging rules, or where a timely report that moves a rule's watermark tells of an event that is too old.
+  That passed `LaggingRuleTest`, but not after a takeover, whose scans give one age for a whole site. Six runs of `OrdealTest` failed, as `GapCheck` found no cause for those gaps. We did not trace whether the gaps or the check were wrong, and took the change back.

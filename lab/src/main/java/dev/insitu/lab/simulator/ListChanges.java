@@ -173,7 +173,8 @@ final class ListChanges {
       if (named.expiredByMs() > Time.MIN_TIME) {
         entries = new HashSet<>(entries);
         for (ListEntry entry : Objects.requireNonNull(expiring.get(version))) {
-          if (entry.getExpiresMs() <= Math.min(named.expiredByMs(), receipt.savedAtMs() - EXPIRY_GRACE_MS)) {
+          if (entry.getExpiresMs()
+              <= Math.min(named.expiredByMs(), receipt.savedAtMs() - EXPIRY_GRACE_MS)) {
             entries.remove(entry.getText());
           }
         }
