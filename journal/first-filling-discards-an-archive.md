@@ -13,6 +13,7 @@ From level 13, an archive also keeps its `Candidates`: the events that pass the 
 It sorts them anew into events, candidates for the lists that are still empty, and the rest. Its source is the newest finished archive of the same rule, however many lists have been filled since.
 
 Every member takes 4,096 rows and 16,384 candidates at each beat. The lane's rules open when the leader has finished, and a member that is behind then takes the rest at once. Both archives are on the disk meanwhile. We did not time it.
+A tester (a model) then found that a lane of up to a day took nothing over, even if it had been longer or shared its archive, and that a quiet site dropped the first version too soon. From level 13 every long lane reselects, and no version is dropped meanwhile.
 The cost is the candidates' room on the disk, for as long as a list stays empty.
 
 ## What is left

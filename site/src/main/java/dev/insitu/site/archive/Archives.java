@@ -83,7 +83,9 @@ public final class Archives {
       archives.put(id, archive);
       if (catalog.level().allows(FeatureLevel.V12)) {
         archive.keepsLookedUp = filled.size() < lane.lists().size();
-        if (lane.withinMs() + lane.graceMs() > Time.LONGEST_WHOLE_WINDOW_MS) {
+        // A longer lane may share the archive, and this one may have been longer.
+        if (catalog.level().allows(FeatureLevel.V13)
+            || lane.withinMs() > Time.LONGEST_WHOLE_WINDOW_MS) {
           beginReselection(archive, rows, catalog.level(), nowMs);
         }
       }
@@ -126,6 +128,11 @@ public final class Archives {
 
   Archive withId(long id) {
     return Objects.requireNonNull(archives.get(id));
+  }
+
+  /** Whether some archive still needs the first versions of its lists. */
+  public boolean isReselecting() {
+    return archives.values().stream().anyMatch(archive -> archive.reselection() != null);
   }
 
   private boolean isBeingReselected(Archive source) {

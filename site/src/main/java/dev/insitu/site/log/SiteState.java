@@ -482,7 +482,9 @@ public final class SiteState {
       archiveFloorsMs.keySet().forEach(archive -> archive.fillBefore(keptSeq));
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS);
       archives.dropUnused();
-      lists.expireBefore(store.firstSeq());
+      if (!archives.isReselecting() || !catalog.level().allows(FeatureLevel.V13)) {
+        lists.expireBefore(store.firstSeq());
+      }
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));
   }

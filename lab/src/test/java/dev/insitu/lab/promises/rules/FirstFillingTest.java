@@ -176,6 +176,19 @@ class FirstFillingTest {
     assertOnlyAlerts(stage, "week+2");
   }
 
+  @Test
+  void aRuleThatWasShortenedToADayKeepsItsEvents() {
+    Stage stage = new Stage(STREAM + rule("a", "7 DAYS", "caller IN LIST known"));
+    saveTwoOldCalls(stage);
+    put(stage, rule("a", "24 HOURS", "caller IN LIST known"));
+    // By then the first version has left the lane.
+    stage.pass(72 * 60_000);
+    ListUploads.fill(stage.world, Map.of("known", Set.of("+2")));
+    callAgain(stage);
+
+    assertOnlyAlerts(stage, "a+2");
+  }
+
   private static Stage atLevel12(String rule) {
     return new Stage(STREAM + rule, 1, world -> world.level = FeatureLevel.V12);
   }
