@@ -21,3 +21,4 @@ A new node is ready a moment later. One that reaches no peer, or a new coordinat
 ## Test
 
 `TokenExchangeTest.restoredCoordinatorsHearEveryMember…` and `DeploymentTokensTest.aNodeOnAnEmptyDisk…`.
+`TokenExchangeTest.restoredCoordinatorsTakeNoToken…` is expected to fail. To wait for a member that is cut off would stop every call for as long as the cut lasts.

@@ -6,6 +6,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.SignedTokenFact;
 import dev.insitu.protocol.proto.TokenFact;
 import dev.insitu.protocol.proto.TokenSync;
+import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +20,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two coordinators and some members, on a network that may lose and reorder messages. */
 class TokenExchangeTest {
@@ -31,6 +33,7 @@ class TokenExchangeTest {
   private final List<Letter> onTheWay = new ArrayList<>();
   private final Random random = new Random(1);
   private final List<String> members = IntStream.range(0, 20).mapToObj(i -> "m" + i).toList();
+  private String cutOff = "";
   private double loss;
   private long nowMs;
   private long letters;
@@ -84,6 +87,23 @@ class TokenExchangeTest {
           .allMatch(node -> !node.isCurrent() || node.book().revocationOf("1").isPresent());
     }
     assertThat(nodes.values()).allMatch(TokenExchange::isCurrent);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void restoredCoordinatorsTakeNoTokenWhoseRevocationOnlyASilentMemberHolds() {
+    start("m19", TokenBook.EMPTY.with(List.of(fact(1, "signed"))));
+    cutOff = "m19";
+    COORDINATORS.forEach(name -> start(name, TokenBook.EMPTY));
+    run(2 * TokenExchange.MEMBERS_GRACE_MS);
+    TokenExchange restored = nodes.get("c0");
+    boolean takesIt = restored.isCurrent() && restored.book().revocationOf("1").isEmpty();
+
+    cutOff = "";
+    run(3_000);
+
+    assertThat(restored.book().revocationOf("1")).isPresent();
+    KnownBug.breaks(() -> assertThat(takesIt).isFalse());
   }
 
   @Test
@@ -220,7 +240,7 @@ class TokenExchangeTest {
       letters += arriving.size();
       Collections.shuffle(arriving, random);
       for (Letter letter : arriving) {
-        if (random.nextDouble() >= loss) {
+        if (random.nextDouble() >= loss && !List.of(letter.from(), letter.to()).contains(cutOff)) {
           nodes.get(letter.to()).receive(letter.from(), letter.sync(), nowMs);
         }
       }
