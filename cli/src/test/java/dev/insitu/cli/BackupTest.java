@@ -81,6 +81,7 @@ class BackupTest {
         assertThat(cluster.run("cases", "show", 1).out())
             .contains("closed as fraud", "a cloned SIM");
         assertNoOffsetIsReused(read);
+        assertAnOverwriteOutdatesWhatASiteMayStillHold();
         restoreTheBackupOfAnotherClusterAndBuild();
       } finally {
         calling.set(false);
@@ -174,6 +175,20 @@ class BackupTest {
           .isTrue();
     }
     assertThat(cluster.run("alerts", "--from", read.size(), "--json").out()).contains("\"gap\"");
+  }
+
+  private void assertAnOverwriteOutdatesWhatASiteMayStillHold() throws IOException {
+    List<String> configuration = configuration();
+    long restoredMs = changedMsOfTheList();
+
+    cluster.run("restore", "--overwrite", backup);
+
+    assertThat(changedMsOfTheList()).isGreaterThan(restoredMs);
+    assertThat(configuration()).isEqualTo(configuration);
+  }
+
+  private long changedMsOfTheList() throws IOException {
+    return cluster.run("lists", "show", "barred", "--json").json().required("changed_at").asLong();
   }
 
   /** The golden file never changes. */

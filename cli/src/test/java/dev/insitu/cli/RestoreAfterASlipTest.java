@@ -17,6 +17,7 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -112,6 +113,24 @@ class RestoreAfterASlipTest {
   }
 
   @Test
+  void whatAnOverwritePutsIsAUsersChange() throws IOException {
+    Path later = backup.resolveSibling("after-overwritten.backup");
+    putRuleWith(81);
+    cluster.run("backup", backup);
+    putRuleWith(82);
+    cluster.run("backup", later);
+    cluster.run("rules", "delete", "dated");
+
+    assertThat(outcomeOf(backup, "--overwrite")).isEqualTo("restored");
+    assertThat(outcomeOf(later)).isEqualTo("kept");
+
+    cluster.run("rules", "delete", "dated");
+    assertThat(outcomeOf(backup)).isEqualTo("restored");
+    assertThat(outcomeOf(backup, "--overwrite")).isEqualTo("present");
+    assertThat(outcomeOf(later)).isEqualTo("kept");
+  }
+
+  @Test
   void anEntryThatHasExpiredSinceAnInterruptedRestoreDoesNotStay() throws Exception {
     Path interrupted = backup.resolveSibling("interrupted.backup");
     Path brief = cluster.file("brief.txt", "ana\nbruno\n");
@@ -156,8 +175,10 @@ class RestoreAfterASlipTest {
     cluster.run("rules", "put", cluster.file("dated.sql", text.formatted(count)));
   }
 
-  private static String outcomeOf(Path file) throws IOException {
-    return cluster.run("restore", file, "--json").json().at("/rules/dated").asText();
+  private static String outcomeOf(Path file, String... options) throws IOException {
+    Object[] words =
+        Stream.concat(Stream.of("restore", file, "--json"), Stream.of(options)).toArray();
+    return cluster.run(words).json().at("/rules/dated").asText();
   }
 
   private static boolean expires(String entry) throws IOException {

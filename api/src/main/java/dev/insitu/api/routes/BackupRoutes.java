@@ -44,7 +44,12 @@ final class BackupRoutes {
           .backups()
           .compare(step.getHead(), step.getComparison())
           .thenApply(
-              standing -> Reply.json(json -> json.writeStringField("standing", word(standing))));
+              compared ->
+                  Reply.json(
+                      json -> {
+                        json.writeStringField("standing", word(compared.standing()));
+                        json.writeBooleanField("may_lack_changes", compared.mayLackChanges());
+                      }));
     }
     return coordinator
         .backups()

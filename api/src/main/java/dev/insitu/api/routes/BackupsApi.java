@@ -21,5 +21,5 @@ public interface BackupsApi {
   CompletableFuture<Map<RestorePlanner.Outcome, Long>> restore(
       BackupHead head, BackupPiece piece, Caller by);
 
-  CompletableFuture<RestorePlanner.ListStanding> compare(BackupHead head, ListComparison list);
+  CompletableFuture<RestorePlanner.Compared> compare(BackupHead head, ListComparison list);
 }

@@ -92,12 +92,11 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
   }
 
   /** Sites tell of their lists a moment after the coordinators have started. */
-  private String standingOf(ListComparison list) throws IOException, InterruptedException {
+  private JsonNode compare(ListComparison list) throws IOException, InterruptedException {
     for (int seconds = 0; ; seconds++) {
-      String standing =
-          steps.send(RestoreStep.newBuilder().setComparison(list)).get("standing").asText();
-      if (!standing.equals("unknown") || seconds == 20) {
-        return standing;
+      JsonNode compared = steps.send(RestoreStep.newBuilder().setComparison(list));
+      if (!compared.get("standing").asText().equals("unknown") || seconds == 20) {
+        return compared;
       }
       Thread.sleep(1000);
     }
@@ -105,7 +104,12 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
 
   private String put(ListComparison list, boolean overwrite, long beganMs)
       throws IOException, InterruptedException {
-    String standing = standingOf(list);
+    JsonNode compared = compare(list);
+    // Only a new change outdoes one that a site may yet bring back.
+    String standing =
+        overwrite && compared.path("may_lack_changes").asBoolean()
+            ? "changed"
+            : compared.get("standing").asText();
     if (standing.equals("same")) {
       return "present";
     }

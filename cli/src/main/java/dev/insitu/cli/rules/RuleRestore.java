@@ -81,6 +81,10 @@ public final class RuleRestore {
       String name = saved.getName();
       Rule rule = Script.parseRule(Shadow.plainText(saved.getText()), streams);
       RulesUpdate update = Shadow.isShadow(name) ? shadows : rules;
+      if (overwrite) {
+        putAsAUser(name, rule, update);
+        continue;
+      }
       long changedMs = RestoredVersions.changedMs(saved, backedUpMs);
       boolean wasPromoted =
           rules.has(rule)
@@ -91,13 +95,10 @@ public final class RuleRestore {
       if (update.has(rule)) {
         outcomes.put(name, "present");
         version = OptionalInt.of(update.wantedVersion(rule));
-      } else if (changed && !overwrite) {
+      } else if (changed) {
         outcomes.put(name, "kept");
       } else {
-        version =
-            changed
-                ? put(name, rule, update)
-                : put(name, rule, update, "Restores-Change-At", Long.toString(changedMs));
+        version = put(name, rule, update, "Restores-Change-At", Long.toString(changedMs));
       }
       if (version.isPresent() && !changed) {
         restored.add(
@@ -109,6 +110,15 @@ public final class RuleRestore {
         .sorted()
         .forEach(name -> outcomes.put(name, "not in the backup"));
     return restored;
+  }
+
+  /** Even the text that the cluster has is put, to outdo a change that only a site knows of. */
+  private void putAsAUser(String name, Rule rule, RulesUpdate update)
+      throws IOException, InterruptedException {
+    if (put(name, rule, update).isPresent() && update.has(rule)) {
+      preparing.remove(name);
+      outcomes.put(name, "present");
+    }
   }
 
   private OptionalInt put(String name, Rule rule, RulesUpdate update, String... headers)

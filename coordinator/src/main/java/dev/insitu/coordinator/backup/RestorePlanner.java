@@ -81,6 +81,11 @@ public final class RestorePlanner {
     UNKNOWN
   }
 
+  /**
+   * @param mayLackChanges whether a site may hold a change since the backup that this log has lost
+   */
+  public record Compared(ListStanding standing, boolean mayLackChanges) {}
+
   private final AlertLogStateMachine state;
   private final BackupHead head;
   private final List<Command> commands = new ArrayList<>();
@@ -305,6 +310,13 @@ public final class RestorePlanner {
     if (!present) {
       add(CommandBody.newBuilder().setAudit(record));
     }
+  }
+
+  public Compared compare(ListComparison saved, long nowMs) {
+    return new Compared(
+        standingOf(saved),
+        state.mayHaveLostRules(nowMs)
+            || state.lossFoundMs().orElse(Long.MIN_VALUE) > head.getTakenMs());
   }
 
   /** A list that the log has lost may still be in use at the sites, in a later version. */

@@ -113,10 +113,10 @@ public final class BackupService implements BackupsApi {
   }
 
   @Override
-  public CompletableFuture<RestorePlanner.ListStanding> compare(
-      BackupHead head, ListComparison list) {
+  public CompletableFuture<RestorePlanner.Compared> compare(BackupHead head, ListComparison list) {
     return whenReady(FeatureLevel.V10, "restores")
-        .thenApplyAsync(nowMs -> new RestorePlanner(log.state(), head).standingOf(list), restorer);
+        .thenApplyAsync(
+            nowMs -> new RestorePlanner(log.state(), head).compare(list, nowMs), restorer);
   }
 
   /**
