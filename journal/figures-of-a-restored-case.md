@@ -8,5 +8,7 @@ A tester (a model) suspected it from the code.
 It reads those only until they account for its old figures.
 
 **What is left.** If a version's number has had several texts, a case's row does not tell which raised its alert. That alert keeps the severity of the case that it left, which may be too high.
+The alert itself shows the right one. Reading it from there would change how a logged command is applied, and so takes a new feature level.
+`RestoredHistoriesTest.aCaseHasTheSeverityOfItsAlertsThoughAVersionsNumberHasHadSeveralTexts` is expected to fail.
 
 **Test.** `RestoredHistoriesTest` checks the figures after every restore.

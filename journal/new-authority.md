@@ -23,6 +23,7 @@ One new command, once for each coordinator and authority.
 ## What is left
 
 If the log is lost before a site has had the fresh signature, the coordinators need the old authority's certificate in `authority.pem` to believe that site. Without it they can't tell its catalog from [a forged one](forged-catalog.md).
+`CertifiedCatalogsTest.aCoordinatorThatStartsAnewBelievesWhatItSignedBeforeTheAuthorityChanged` is expected to fail.
 
 ## No certificate could be issued under the operator's own authority
 

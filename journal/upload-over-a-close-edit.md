@@ -8,5 +8,6 @@ A tester (a model) found it.
 It costs one call. Older coordinators ignore the header.
 
 **What is left.** A program that sends only `Asked-At` keeps the half second. A date alone can't order two changes that different clocks have dated so close together.
+`ListUploadTest.soDoesOneThatCameAMomentAfter` is expected to fail.
 
 **Test.** `ConfirmedChangesTest.anUploadKeepsAnEditThatCameJustAfterItWasAskedFor`.

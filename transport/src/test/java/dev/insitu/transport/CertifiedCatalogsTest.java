@@ -19,6 +19,7 @@ import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.codec.link.RecordObserver;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Script;
+import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +28,7 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class CertifiedCatalogsTest {
   private static final Topology TOPOLOGY =
@@ -116,6 +118,21 @@ class CertifiedCatalogsTest {
       assertThat(judge.isGenuine(running.sign(CATALOG))).isTrue();
       assertThat(followed.get().hasLapsed(old)).isTrue();
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Without its log, nothing tells the retired authority from a foreign one.",
+      withExceptions = KnownBug.class)
+  void aCoordinatorThatStartsAnewBelievesWhatItSignedBeforeTheAuthorityChanged()
+      throws IOException {
+    CertifiedCatalogs before = signer(new Authority(folder.resolve("earlier.pem")), "c0");
+    Message.Catalog atASite = before.sign(CATALOG);
+    assertThat(before.isGenuine(atASite)).isTrue();
+
+    CertifiedCatalogs after = signer(authority, "c0");
+
+    KnownBug.breaks(() -> assertThat(after.isGenuine(atASite)).isTrue());
   }
 
   @Test

@@ -27,6 +27,7 @@ import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Severity;
 import dev.insitu.rules.Value;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,8 @@ import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Draws histories of alerts, revisions, edits of cases, changes of rules, new columns, backups,
@@ -50,6 +53,23 @@ class RestoredHistoriesTest {
   @Property(tries = 600, shrinking = ShrinkingMode.OFF)
   void aRestoreAddsAllThatItsBackupHeldAndLosesNothing(@ForAll long seed) {
     new History(new SplittableRandom(seed)).play();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A case's row does not tell which of a number's texts has raised its alert.",
+      withExceptions = KnownBug.class)
+  void aCaseHasTheSeverityOfItsAlertsThoughAVersionsNumberHasHadSeveralTexts() {
+    List<Long> seedsWithTooHighOne = new ArrayList<>();
+    for (long seed = 0; seed < 200; seed++) {
+      History history = new History(new SplittableRandom(seed));
+      history.play();
+      if (history.hadTooHighSeverity) {
+        seedsWithTooHighOne.add(seed);
+      }
+    }
+
+    KnownBug.breaks(() -> assertThat(seedsWithTooHighOne).isEmpty());
   }
 
   private record Backup(List<BackupPiece> pieces, List<Shown> records, List<Long> calls) {}
@@ -80,6 +100,7 @@ class RestoredHistoriesTest {
     private InMemoryStore store = new InMemoryStore();
     private TestLog log = new TestLog(store);
     private long nowMs = 1_000_000;
+    private boolean hadTooHighSeverity;
 
     History(SplittableRandom random) {
       this.random = random;
@@ -341,6 +362,7 @@ class RestoredHistoriesTest {
         assertThat(one.getSeverity()).isEqualTo(severity);
       }
       assertThat(one.getSeverity()).isGreaterThanOrEqualTo(severity);
+      hadTooHighSeverity |= one.getSeverity() > severity;
     }
 
     /** By the end of each alert in a closed case, when that case was closed. */

@@ -22,6 +22,7 @@ import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.ListComparison;
+import dev.insitu.protocol.proto.ListEdits;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHeld;
 import dev.insitu.protocol.proto.ListHolding;
@@ -155,6 +156,29 @@ class LostListTest {
     ListPage madeLasting = ListPage.newBuilder().setAllExpiries(true).build();
     assertThat(lost().annotated(log.lists().rows("hot"), Change.of("guest", true), madeLasting))
         .isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A site takes the earlier expiries only in one update.",
+      withExceptions = KnownBug.class)
+  void sitesAreSentEarlierExpiriesHoweverManyThereAre() {
+    log = foundedAt(1_000, FeatureLevel.V11);
+    for (int guest = 0; guest < 300; guest++) {
+      edit(entry("g".repeat(250) + guest).setExpiresMs(9_000), 2_000);
+    }
+    ListVersion held = log.lists().head("hot").getVersion();
+    apply(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(12)));
+    edit(entry("other"), 3_000);
+
+    ListHolding holding = ListHolding.newBuilder().setList("hot").setHeld(held).build();
+    ListEdits edits =
+        Objects.requireNonNull(
+                new ListTransfer(log.lists(), holding, new SiteWindow()).next(true, 3_000))
+            .getEdits();
+
+    assertThat(edits.getTo()).isEqualTo(log.lists().head("hot").getVersion());
+    KnownBug.breaks(() -> assertThat(edits.getExpiriesCount()).isEqualTo(300));
   }
 
   @Test

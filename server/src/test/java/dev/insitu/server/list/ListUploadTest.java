@@ -1,0 +1,75 @@
+package dev.insitu.server.list;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.list.ListRows;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.RequestStamp;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.testing.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Which edits an upload replaces, if it has only a date and arrives after all of them. */
+class ListUploadTest {
+  private static final long ASKED_MS = 10_000;
+  private static final Topology TOPOLOGY =
+      new Topology(
+          List.of(new Topology.Group("s0", List.of("s0a"))),
+          List.of(new Topology.Group("l0", List.of("c0"))),
+          500);
+
+  private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+
+  ListUploadTest() {
+    List<Schema> streams = Script.parse("CREATE STREAM calls (caller TEXT);").streams();
+    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, streams, List.of(), 1, FeatureLevel.NEWEST));
+    add("earlier", ASKED_MS - 100);
+  }
+
+  @Test
+  void anEditThatCameASecondAfterItWasAskedForStays() {
+    add("later", ASKED_MS + 1_000);
+
+    assertThat(lastReplacedMs()).isEqualTo(ASKED_MS - 100);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A fast clock gives an earlier edit the same date.",
+      withExceptions = KnownBug.class)
+  void soDoesOneThatCameAMomentAfter() {
+    add("later", ASKED_MS + 100);
+    long replacedMs = lastReplacedMs();
+
+    KnownBug.breaks(() -> assertThat(replacedMs).isEqualTo(ASKED_MS - 100));
+  }
+
+  private long lastReplacedMs() {
+    ListRows rows = log.lists().rows("hot");
+    RequestStamp stamp =
+        RequestStamp.newBuilder().setEarliestMs(ASKED_MS).setLatestMs(ASKED_MS).build();
+    return ListUpload.versionWhenAsked(rows, rows.head(), stamp, () -> ASKED_MS + 5_000)
+        .getChangedMs();
+  }
+
+  private void add(String text, long atMs) {
+    apply(
+        ListCommands.edit(
+            "hot", ListEntry.newBuilder().setText(text).setPresent(true).build(), atMs));
+  }
+
+  private void apply(Command command) {
+    assertThat(log.apply(log.appliedIndex() + 1, CommandCodec.encode(List.of(command)))).isEmpty();
+  }
+}
