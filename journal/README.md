@@ -487,6 +487,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An export with a new title was saved again](export-with-a-new-title.md)
 - [A file that was sent again had its rows doubled](file-sent-again.md)
 - [Old rows that lay thinly among new ones were sent again](old-rows-among-many-new-ones.md)
+- [Short pieces of a long file were saved again](pieces-of-a-sent-file.md)
+- [A file's third version doubled the rows of its first or second](third-version-of-a-file.md)
+- [Two pipes lost the rows of a flood that they shared](pipes-that-share-a-flood.md)
 - [A file that ends within a character had no end](file-that-ends-within-a-character.md)
 - [A file of several sites was doubled under a new name](file-of-several-sites.md)
 - [A file that was sent to a second stream was not saved](file-sent-to-a-second-stream.md)

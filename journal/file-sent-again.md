@@ -20,7 +20,7 @@ The keys are those of 0.4.0, so a run without the log still finds the batches of
 We looked for a fix without state. A site can only be asked about one key at a time, and a mended row does not show that it was mended, so every row of every file would cost a request.
 So a changed file is still doubled if it is sent from another machine.
 
-A file with another name and another first row is known if its first rows are nearly all the other's (`Kinship`). Each log has a sample in memory, and one of which a row turns up is compared in full. Even that is no proof, so the shared rows are set aside with that reason.
+A file with another name and another first row is known if its first rows are nearly all the other's (`Kinship`). Even that is no proof, so the shared rows are set aside with that reason.
 We first took ten shared rows in one order for proof. A tester (a model) showed that two switches which share a flood have such runs, and one lost its calls. So a file that shares only a part of its rows with another still has them saved again: that is just what a flood gives.
 
 ## Test
@@ -29,4 +29,4 @@ We first took ten shared rows in one order for proof. A tester (a model) showed 
 
 ## Cost
 
-A SHA-256 and 8 bytes of disk for each row, in the user's state folder. Each run reads about 64 rows of every log.
+A SHA-256 and 8 bytes of disk for each row, in the user's state folder.

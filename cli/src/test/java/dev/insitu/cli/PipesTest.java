@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -69,6 +71,22 @@ class PipesTest {
       site.send(Files.writeString(folder.resolve("a.csv"), "n\n7\n"));
 
       assertThat(site.numbers()).containsExactly(7);
+    }
+  }
+
+  @Test
+  void twoPipesThatShareAFloodAreBothSavedWholeAndEachOnlyOnce() throws Exception {
+    try (ModelSite site = new ModelSite(folder)) {
+      for (int own : List.of(100, 200, 100, 200)) {
+        StringBuilder text = new StringBuilder("time,n\n");
+        IntStream.concat(IntStream.range(own, own + 50), IntStream.range(0, 30))
+            .forEach(n -> text.append(site.nowMs).append(',').append(n).append('\n'));
+        Path pipe = pipeOf(Files.writeString(folder.resolve("calls.csv"), text));
+        assertThat(site.send(pipe).exitCode()).isZero();
+        Files.delete(pipe);
+      }
+
+      assertThat(site.numbers()).hasSize(2 * (50 + 30));
     }
   }
 

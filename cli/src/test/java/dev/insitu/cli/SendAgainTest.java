@@ -209,6 +209,59 @@ class SendAgainTest extends SendFixture {
     assertThat(site.numbers().stream().sorted().toList()).isEqualTo(upTo(rows + 5));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1, 97})
+  void shortPiecesOfALongFileAreNotSavedAgain(int stride) throws IOException {
+    site.send(append("all.csv", HEADER + rows(0, 12_000)));
+    for (int first = 1; first < 10_000; first += 1_234) {
+      StringBuilder piece = new StringBuilder(HEADER);
+      for (int n = first; n < first + 10 * stride; n += stride) {
+        piece.append(rows(n, n + 1));
+      }
+      assertThat(site.send(append(first + ".csv", piece.toString())).err())
+          .contains("10 rows were left out");
+    }
+
+    assertThat(site.numbers()).isEqualTo(upTo(12_000));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 5})
+  void aSeriesOfExportsWithTheirNewestRowsFirstIsSavedOnce(int dropped) throws IOException {
+    for (int export = 0; export <= 25; export++) {
+      List<String> lines =
+          new ArrayList<>(rows(dropped * export, 100 + 5 * export).lines().toList());
+      Collections.reverse(lines);
+      site.send(append(export + ".csv", HEADER + String.join("\n", lines) + "\n"));
+    }
+
+    assertThat(site.numbers()).containsExactlyInAnyOrderElementsOf(upTo(225));
+  }
+
+  @Test
+  void aFileThatWasRenamedIsKnownWholeByItsNewPath() throws IOException {
+    site.send(append("a.csv", HEADER + rows(0, 50)));
+    Path renamed = append("a.csv.1", HEADER + rows(0, 300));
+    site.send(renamed);
+    Run again = site.send("--json", Files.writeString(renamed, HEADER + rows(1, 300)));
+
+    assertThat(site.numbers()).isEqualTo(upTo(300));
+    assertThat(again.json().get("saved")).hasToString("{\"s0\":299}");
+  }
+
+  @Test
+  void rowsArePossibleRepeatsInEveryRunOfTheLaterFileAndInNoneOfTheFirst() throws IOException {
+    Path first = append("a.csv", HEADER + rows(0, 50));
+    Path later = append("b.csv", HEADER + rows(1, 52));
+    for (int run = 0; run < 3; run++) {
+      assertThat(site.send(append("a.csv", rows(100 + run, 101 + run))).err()).isEmpty();
+      assertThat(site.send(later).err()).contains("may be a repeat");
+    }
+
+    assertThat(site.send(first).err()).isEmpty();
+    assertThat(site.numbers()).hasSize(55).doesNotHaveDuplicates();
+  }
+
   @Test
   void twoFilesThatShareManyRowsByChanceAreBothSavedWhole() throws IOException {
     Random random = new Random(1);

@@ -15,7 +15,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.LongStream;
+import java.util.Objects;
+import java.util.function.LongConsumer;
 
 /**
  * A file that says which rows were sent under which idempotency key. A batch is entered before it
@@ -23,9 +24,12 @@ import java.util.stream.LongStream;
  *
  * <p>It begins with the name of the site, padded with zeros. An entry is the key's 32 bytes, the
  * fingerprint of the site's addresses, the number of rows as an int, and the fingerprint of each
- * row.
+ * row. A batch of another file's log is entered too once rows of this file are found in it.
  */
 final class BatchLog {
+  /** In place of the addresses, for a batch of what may be another file. */
+  static final long OF_KIN = 0;
+
   private static final int NAME_BYTES = 256;
   private static final int KEY_BYTES = 32;
   private static final int HEAD_BYTES = KEY_BYTES + Long.BYTES + Integer.BYTES;
@@ -37,14 +41,13 @@ final class BatchLog {
     }
   }
 
-  private static final int SAMPLED_ROWS = 64;
-
-  /** So the rows that leave together have one of the sample, if they are in the log's order. */
-  private static final int LONGEST_STRIDE = 4_096;
-
   private final Path file;
-  private long[] sample = {};
-  private long sampledBytes;
+  private long shownBytes;
+  private long shownRows;
+
+  /** Where the last entry that was shown begins. Its writer may still replace that one. */
+  private long shownOffset;
+
   private long lastOffset = NAME_BYTES;
   private long size = NAME_BYTES;
 
@@ -52,38 +55,34 @@ final class BatchLog {
     this.file = file;
   }
 
-  /** Some rows from all over the log, as of the last {@link #sampleAgain}. */
-  LongStream sample() {
-    return Arrays.stream(sample);
+  /** How many rows it had at the last {@link #showNewRows}. */
+  long shownRows() {
+    return shownRows;
   }
 
-  /** Returns whether the log has changed. */
-  boolean sampleAgain() throws IOException {
+  /** Shows at least the rows that were entered since the last call. */
+  void showNewRows(LongConsumer viewer) throws IOException {
     long length = Disk.sizeOf(file);
-    if (length == sampledBytes) {
-      return false;
+    if (length == shownBytes) {
+      return;
     }
-    sampledBytes = length;
-    List<Entry> entries = entries();
-    long count = entries.stream().mapToLong(Entry::count).sum();
-    long stride = Math.min(LONGEST_STRIDE, 1 + count / SAMPLED_ROWS);
-    LongStream.Builder rows = LongStream.builder();
+    shownBytes = length;
+    shownRows = 0;
     try (FileChannel channel = FileChannel.open(file)) {
-      // The last row is one of them, as the next export may begin just before it.
-      long next = (count - 1) % stride;
-      for (Entry entry : entries) {
-        for (; next < entry.count(); next += stride) {
-          ByteBuffer row = ByteBuffer.allocate(Long.BYTES);
-          channel.read(row, entry.rowsOffset() + next * Long.BYTES);
-          rows.add(row.getLong(0));
+      for (Entry entry : entries()) {
+        shownRows += entry.count();
+        if (entry.rowsOffset() >= shownOffset) {
+          shownOffset = entry.rowsOffset();
+          LongBuffer rows =
+              Disk.read(channel, shownOffset, entry.count() * Long.BYTES).asLongBuffer();
+          while (rows.hasRemaining()) {
+            viewer.accept(rows.get());
+          }
         }
-        next -= entry.count();
       }
     } catch (NoSuchFileException expired) {
       // It has no rows then.
     }
-    sample = rows.build().toArray();
-    return true;
   }
 
   String siteName() throws IOException {
@@ -124,6 +123,17 @@ final class BatchLog {
     Disk.writeFrom(size, file, entry.array());
     lastOffset = size;
     size += entry.capacity();
+  }
+
+  /** Enters a batch of another log, unless that is a follower's, which must not meet its own. */
+  void copy(Entry entry, long addresses) throws IOException {
+    LongBuffer rows = entry.rows();
+    if (Objects.equals(entry.file().getParent(), file.getParent())
+        && rows.limit() == entry.count()) {
+      long[] all = new long[entry.count()];
+      rows.get(all);
+      append(entry.key(), addresses, all);
+    }
   }
 
   void removeLast() throws IOException {

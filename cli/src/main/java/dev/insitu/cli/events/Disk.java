@@ -26,10 +26,14 @@ final class Disk {
   /** Gives fewer bytes only if the file ends first. */
   static ByteBuffer read(Path file, long offset, int length) throws IOException {
     try (FileChannel channel = FileChannel.open(file)) {
-      return ByteBuffer.wrap(Channels.newInputStream(channel.position(offset)).readNBytes(length));
+      return read(channel, offset, length);
     } catch (NoSuchFileException missing) {
       return ByteBuffer.allocate(0);
     }
+  }
+
+  static ByteBuffer read(FileChannel channel, long offset, int length) throws IOException {
+    return ByteBuffer.wrap(Channels.newInputStream(channel.position(offset)).readNBytes(length));
   }
 
   /** Replaces all that the file has from the offset on. */

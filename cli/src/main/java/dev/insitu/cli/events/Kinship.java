@@ -18,15 +18,25 @@ final class Kinship {
   private Kinship() {}
 
   static boolean holds(long[] firstRows, List<BatchLog.Entry> batches) throws IOException {
-    LongSet unseen = new LongOpenHashSet(firstRows);
-    long sent = 0;
+    long sent = batches.stream().mapToLong(BatchLog.Entry::count).sum();
+    return holds(shared(firstRows, batches), firstRows.length, sent);
+  }
+
+  /** It never holds for fewer shared rows if it does not for more. */
+  static boolean holds(long shared, int firstRows, long sent) {
+    return (shared >= Likeness.TELLING_ROWS && shared >= NEARLY_ALL * firstRows)
+        || (shared >= FEWEST_ROWS && shared >= NEARLY_ALL * sent && 2 * shared >= firstRows);
+  }
+
+  /** How many different ones of these rows the batches have. */
+  static int shared(long[] rows, List<BatchLog.Entry> batches) throws IOException {
+    LongSet unseen = new LongOpenHashSet(rows);
     int shared = 0;
     for (BatchLog.Entry batch : batches) {
-      for (LongBuffer rows = batch.rows(); rows.hasRemaining(); sent++) {
-        shared += unseen.remove(rows.get()) ? 1 : 0;
+      for (LongBuffer sent = batch.rows(); sent.hasRemaining(); ) {
+        shared += unseen.remove(sent.get()) ? 1 : 0;
       }
     }
-    return (shared >= Likeness.TELLING_ROWS && shared >= NEARLY_ALL * firstRows.length)
-        || (shared >= FEWEST_ROWS && shared >= NEARLY_ALL * sent && 2 * shared >= firstRows.length);
+    return shared;
   }
 }

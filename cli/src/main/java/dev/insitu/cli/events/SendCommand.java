@@ -22,6 +22,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -158,9 +159,9 @@ public final class SendCommand implements Callable<Integer> {
     return Lines.isRereadable(file) && !rows.lines().isCompressed() ? Files.size(file) : -1;
   }
 
-  /** All pipes count as one, since a shell numbers them as it likes. */
+  /** A pipe's name does not tell where its rows come from, so it shares a path with no other. */
   private static String pathOf(Path file) {
-    return Lines.isRereadable(file) ? SentFiles.pathOf(file) : "-";
+    return Lines.isRereadable(file) ? SentFiles.pathOf(file) : UUID.randomUUID().toString();
   }
 
   private void send(

@@ -43,6 +43,9 @@ final class SentByHand {
     Bookmark end = parcel.bookmark();
     long firstLine = end.place().lines() - end.loggedLines() + end.startLine();
     boolean areFirst = parcel.rows().stream().anyMatch(row -> row.line() <= firstLine);
+    if (areFirst) {
+      sent.markNewRows();
+    }
     for (Map.Entry<String, List<Held>> site : rows.entrySet()) {
       SentRows earlier = new SentRows(sent, path, top, sites, site.getKey());
       earlier.goOnFrom(

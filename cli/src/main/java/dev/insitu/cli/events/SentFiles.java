@@ -7,14 +7,13 @@ import dev.insitu.cli.Failures;
 import dev.insitu.host.Folders;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.reference.trace.Lines;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
@@ -34,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 final class SentFiles {
   /** A log is of no use once the sites have forgotten its keys. */
   private static final long KEPT_MS = 2 * Time.KEPT_MS;
+
+  /** They take 4 MB. Once most are set, they no longer spare a new file the reading of all logs. */
+  private static final int MARKS = 1 << 25;
 
   private static final String FOLLOWERS = "followed";
   private static final int UNENDED_ROW_BYTES = 3 * Long.BYTES + Integer.BYTES;
@@ -87,10 +89,10 @@ final class SentFiles {
   private final List<Sending> sendings = new ArrayList<>();
   private final Set<Path> known = new HashSet<>();
 
-  /** The samples of so many of the first sendings. */
-  private final LongSet samples = new LongOpenHashSet();
+  /** For each row of so many of the first sendings, the bit that its fingerprint ends in. */
+  private BitSet marks = new BitSet();
 
-  private int sampled;
+  private int marked;
 
   private SentFiles(@Nullable Path folder) {
     this.folder = folder;
@@ -159,8 +161,7 @@ final class SentFiles {
     if (logs != null && Files.isReadable(logs)) {
       Folders.list(logs).forEach(this::add);
     }
-    sampled = 0;
-    sampleNewLogs();
+    marked = 0;
   }
 
   /** Waits until no follower is sending from its folder, and learns what those have logged. */
@@ -176,7 +177,7 @@ final class SentFiles {
         readAgain(folder.resolve(FOLLOWERS));
       }
     }
-    sampleNewLogs();
+    markNewRows();
     return turn;
   }
 
@@ -187,23 +188,22 @@ final class SentFiles {
     return folder == null ? FolderLock.NONE : FolderLock.take(folder, file, true);
   }
 
-  private void sampleNewLogs() throws IOException {
-    for (; sampled < sendings.size(); sampled++) {
-      BatchLog log = sendings.get(sampled).log();
-      if (log.sampleAgain()) {
-        log.sample().forEach(samples::add);
+  void markNewRows() throws IOException {
+    for (; marked < sendings.size(); marked++) {
+      if (marks.size() < MARKS) {
+        marks = new BitSet(MARKS);
       }
+      sendings.get(marked).log().showNewRows(row -> marks.set(markOf(row)));
     }
   }
 
-  /** The sources that are known to have sent one of these rows, if only by chance. */
-  LongSet sourcesOfAny(long[] rows) {
-    LongSet hits = LongOpenHashSet.toSet(Arrays.stream(rows).filter(samples::contains));
-    return LongOpenHashSet.toSet(
-        sendings.stream()
-            .limit(hits.isEmpty() ? 0 : sampled)
-            .filter(sending -> sending.log().sample().anyMatch(hits::contains))
-            .mapToLong(Sending::source));
+  private static int markOf(long row) {
+    return (int) row & (MARKS - 1);
+  }
+
+  /** No more of these rows than so many were in the logs at the last {@link #markNewRows}. */
+  long mostKnownOf(long[] rows) {
+    return Arrays.stream(rows).filter(row -> marks.get(markOf(row))).count();
   }
 
   /** The path by which a file is known. */

@@ -11,12 +11,14 @@ import java.nio.LongBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,9 +51,15 @@ final class SentRows {
 
   /** A batch of an earlier sending. */
   private static final class Earlier {
-    final BatchLog.Entry entry;
+    BatchLog.Entry entry;
     final BitSet matched;
     boolean confirmed;
+
+    /** Whether more than its rows shows it to be of this file. */
+    boolean isCertain;
+
+    /** Whether the logs of this file's path have it. */
+    boolean isOfPath;
 
     Earlier(BatchLog.Entry entry, BitSet matched) {
       this.entry = entry;
@@ -124,7 +132,7 @@ final class SentRows {
     return samePath || ((isFirst || hasRowOfPath(rows)) && sharesMostRows(rows));
   }
 
-  /** Whether it has taken the file for another, whose path and first row it does not share. */
+  /** Whether it has found rows in a batch of another file, with another path and first row. */
   boolean isKnownOnlyByRows() {
     return isKnownOnlyByRows;
   }
@@ -159,21 +167,41 @@ final class SentRows {
    */
   private void adoptKin(List<Held> rows) throws IOException {
     long[] fingerprints = rows.stream().mapToLong(Held::fingerprint).toArray();
-    for (long other : files.sourcesOfAny(fingerprints).toLongArray()) {
-      if (other != source && !adopted.contains(other)) {
-        List<BatchLog.Entry> batches = new ArrayList<>();
-        for (Sending sending : ofStream()) {
-          if (sending.source() == other) {
-            batches.addAll(sending.log().entries());
-          }
-        }
-        if (Kinship.holds(fingerprints, batches)) {
-          adopted.add(other);
-          isKnownOnlyByRows = true;
-          batches.forEach(this::adopt);
-        }
+    long mostShared = files.mostKnownOf(fingerprints);
+    List<List<Sending>> candidates = new ArrayList<>();
+    for (List<Sending> other : ofOtherSources()) {
+      long sent = other.stream().mapToLong(sending -> sending.log().shownRows()).sum();
+      if (Kinship.holds(Math.min(mostShared, sent), rows.size(), sent)) {
+        candidates.add(other);
       }
     }
+    if (candidates.isEmpty() || hasAll(fingerprints)) {
+      return;
+    }
+    for (List<Sending> other : candidates) {
+      List<BatchLog.Entry> batches = new ArrayList<>();
+      for (Sending sending : other) {
+        batches.addAll(sending.log().entries());
+      }
+      if (Kinship.holds(fingerprints, batches)) {
+        adopted.add(other.get(0).source());
+        batches.forEach(this::adoptOfKin);
+      }
+    }
+  }
+
+  private Collection<List<Sending>> ofOtherSources() {
+    return ofStream().stream()
+        .filter(it -> it.source() != source && !adopted.contains(it.source()))
+        .collect(Collectors.groupingBy(Sending::source, LinkedHashMap::new, Collectors.toList()))
+        .values();
+  }
+
+  /** Whether the sendings that are known to be of this file have all these rows. */
+  private boolean hasAll(long[] rows) throws IOException {
+    List<BatchLog.Entry> batches = new ArrayList<>(samePath ? ofPath : List.of());
+    earlier.values().forEach(batch -> batches.add(batch.entry));
+    return Kinship.shared(rows, batches) == rows.length;
   }
 
   private List<Sending> ofStream() {
@@ -193,7 +221,7 @@ final class SentRows {
   void adoptPath() {
     samePath = true;
     adopted.add(source);
-    ofPath.forEach(this::adopt);
+    ofPath.forEach(entry -> adopt(entry).isOfPath = true);
     ofPath.clear();
   }
 
@@ -236,10 +264,19 @@ final class SentRows {
 
   private boolean confirm(Earlier batch) throws IOException, InterruptedException {
     batch.confirmed = sites.savedUnder(site, batch.entry.key()) == batch.entry.count();
-    if (batch.confirmed && earlierName.isEmpty()) {
-      earlierName = new BatchLog(batch.entry.file()).siteName();
+    if (!batch.confirmed) {
+      return false;
     }
-    return batch.confirmed;
+    isKnownOnlyByRows |= !batch.isCertain;
+    if (earlierName.isEmpty()) {
+      earlierName = new BatchLog(batch.entry.file()).siteName();
+      onSaved(earlierName);
+    }
+    if (log != null && !batch.isOfPath) {
+      // A later version of the file may be known by this sending alone.
+      log.copy(batch.entry, batch.isCertain ? addresses : BatchLog.OF_KIN);
+    }
+    return true;
   }
 
   /**
@@ -254,7 +291,7 @@ final class SentRows {
     lines.defaultReturnValue(Long.MAX_VALUE);
     first.forEach(held -> lines.put(held.fingerprint(), 0));
     rows.forEach(held -> lines.putIfAbsent(held.fingerprint(), held.row().line()));
-    // A sending logs only what it added to the earlier ones from its path.
+    // A sending does not log again what the earlier ones from its path have.
     ofStream().stream()
         .filter(
             sending ->
@@ -296,15 +333,22 @@ final class SentRows {
         && !unmatched.containsKey(rows.get(rows.size() - 1).fingerprint());
   }
 
+  private Earlier adopt(BatchLog.Entry entry) {
+    Earlier batch = adoptOfKin(entry);
+    batch.isCertain |= entry.addresses() != BatchLog.OF_KIN;
+    return batch;
+  }
+
   /** Of two batches under one key, the later is meant, unless it went to other addresses. */
-  private void adopt(BatchLog.Entry entry) {
-    String batch = entry.key() + " " + entry.count();
-    byte[] found = Base64.getDecoder().decode(before.rows().getOrDefault(batch, ""));
-    earlier.merge(
-        batch,
-        new Earlier(entry, matchedRows.computeIfAbsent(batch, it -> BitSet.valueOf(found))),
-        (old, later) ->
-            old.entry.addresses() == addresses && entry.addresses() != addresses ? old : later);
+  private Earlier adoptOfKin(BatchLog.Entry entry) {
+    String id = entry.key() + " " + entry.count();
+    byte[] found = Base64.getDecoder().decode(before.rows().getOrDefault(id, ""));
+    BitSet matched = matchedRows.computeIfAbsent(id, it -> BitSet.valueOf(found));
+    Earlier batch = earlier.computeIfAbsent(id, it -> new Earlier(entry, matched));
+    if (batch.entry.addresses() != addresses || entry.addresses() == addresses) {
+      batch.entry = entry;
+    }
+    return batch;
   }
 
   private static Long2IntOpenHashMap countsOf(List<Held> rows) {
