@@ -5,10 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.site.lane.FloodLimits;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A phone's flood of old calls takes long to decide, and it then makes a match of its own. */
 class NewestWindowsTest {
@@ -38,6 +40,21 @@ class NewestWindowsTest {
 
     finish();
     assertThat(ends()).singleElement().matches(first -> first < endMs);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The flood's events lie within a window and a QUIET of the match.",
+      withExceptions = KnownBug.class)
+  void itDoesNotIfTheFloodsAlertEndsItsQuietJustBefore() {
+    flood("QUIET 30 MINUTES");
+
+    long endMs = match();
+
+    List<Long> inTime = ends();
+    finish();
+    assertThat(ends()).hasSize(2).contains(endMs);
+    KnownBug.breaks(() -> assertThat(inTime).contains(endMs));
   }
 
   /** So unlikely are the calls that only the last few end a hit. */

@@ -8,12 +8,14 @@ import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** No owner lives for as long as one pass of its replay takes, since the pages are tiny. */
 @Tag("slow")
@@ -41,7 +43,24 @@ class ShortLivedOwnersTest {
     assertThat(shardsLeftBehind(120, 10_000)).isZero();
   }
 
-  private long shardsLeftBehind(int matches, long lifeMs) {
+  /** One owner alone has raised all these alerts after 22 s. */
+  @Test
+  @ExpectedToFail(
+      value = "Each begins the same pass anew, until the checkpoints are three minutes old.",
+      withExceptions = KnownBug.class)
+  void threeOwnersOf20SecondsDoWhatOneDoesInHalfTheirTime() {
+    List<String> phones = saveMatchesInAnOutage(400);
+    stage.pass(20_000);
+    replaceOwner(20_000);
+    replaceOwner(20_000);
+    int alerted = stage.alerts().size();
+    stage.pass(30_000);
+
+    assertAlerted(phones);
+    KnownBug.breaks(() -> assertThat(alerted).isEqualTo(phones.size()));
+  }
+
+  private List<String> saveMatchesInAnOutage(int matches) {
     List<String> phones = IntStream.range(0, matches).mapToObj(i -> "+385" + i).toList();
     long savedMs = stage.active().nowMs();
     stage.world.coordinators.forEach(Machine::kill);
@@ -49,18 +68,32 @@ class ShortLivedOwnersTest {
     stage.save("s1", phones, 0.9, savedMs);
     stage.pass(10_000);
     stage.world.coordinators.forEach(Machine::start);
+    return phones;
+  }
+
+  private void replaceOwner(long lifeMs) {
+    Machine dying = stage.active();
+    dying.kill();
+    stage.pass(2_000);
+    dying.start();
+    stage.pass(lifeMs - 2_000);
+  }
+
+  private void assertAlerted(List<String> phones) {
+    assertThat(stage.alerts()).map(Command.Alert::key).containsExactlyInAnyOrderElementsOf(phones);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  private long shardsLeftBehind(int matches, long lifeMs) {
+    long savedMs = stage.active().nowMs();
+    List<String> phones = saveMatchesInAnOutage(matches);
     stage.pass(lifeMs);
 
     for (int owner = 0; owner < MOST_OWNERS && shardsBehind(savedMs + 10_000) > 0; owner++) {
-      Machine dying = stage.active();
-      dying.kill();
-      stage.pass(2_000);
-      dying.start();
-      stage.pass(lifeMs - 2_000);
+      replaceOwner(lifeMs);
     }
 
-    assertThat(stage.alerts()).map(Command.Alert::key).containsExactlyInAnyOrderElementsOf(phones);
-    assertThat(stage.gaps()).isEmpty();
+    assertAlerted(phones);
     return shardsBehind(savedMs + 10_000);
   }
 

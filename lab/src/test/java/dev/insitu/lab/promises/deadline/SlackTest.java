@@ -7,17 +7,23 @@ import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * One fault strikes at each moment of an alert's way, with round trips of 150 ms everywhere. The
  * match is completed just after a beat, and needs a pull. docs/timing.md adds up the times.
  */
 class SlackTest {
+  private static final String SLACK_LASTS = "The timeouts have the slack that the stall has earned.";
+
   enum Fault {
     NONE,
     OWNER,
@@ -32,14 +38,45 @@ class SlackTest {
   @Tag("slow")
   void anAlertHasTimeToSpare(Fault fault) {
     List<Long> tookMs =
-        LongStream.range(0, 25).map(step -> timeAlert(fault, 5 + 40 * step)).boxed().toList();
+        LongStream.range(0, 25).map(step -> timeAlert(farStage(), fault, 5 + 40 * step)).boxed().toList();
 
     assertThat(tookMs).allMatch(ms -> ms <= 2_000);
   }
 
-  private static long timeAlert(Fault fault, long afterMs) {
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = SLACK_LASTS, withExceptions = KnownBug.class)
+  void soItHasIfALocationFailsAfterAShortStall() {
+    assertOnTimeAfterAStall(Fault.LOCATION);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(value = SLACK_LASTS, withExceptions = KnownBug.class)
+  void soItHasIfASiteFailsAfterAShortStall() {
+    assertOnTimeAfterAStall(Fault.OTHER_SITE);
+  }
+
+  private static void assertOnTimeAfterAStall(Fault fault) {
+    List<Long> tookMs = new ArrayList<>();
+    for (long afterMs = 5; afterMs < 1_000; afterMs += 160) {
+      Stage stage = farStage();
+      stage.world.coordinators.forEach(Machine::pause);
+      stage.pass(250);
+      stage.world.coordinators.forEach(Machine::resume);
+      stage.pass(750);
+      tookMs.add(timeAlert(stage, fault, afterMs));
+    }
+
+    KnownBug.breaks(() -> assertThat(tookMs).allMatch(ms -> ms <= 2_000));
+  }
+
+  private static Stage farStage() {
     Hardware far = new Hardware(1, 100, List.of(150), 4, 1, false, true);
-    Stage stage = new Stage(Stage.RULES, 2, Plan.ADAPTIVE, far, world -> {});
+    return new Stage(Stage.RULES, 2, Plan.ADAPTIVE, far, world -> {});
+  }
+
+  private static long timeAlert(Stage stage, Fault fault, long afterMs) {
     stage.call("s0", 3, 0.001);
     stage.pass(2_010);
     long savedMs = stage.active().nowMs();

@@ -9,12 +9,16 @@ import dev.insitu.lab.simulator.World;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A backlog fills the sites' quota of the coordinators' heap, while s1 goes on having matches. */
 class FullQuotaTest {
@@ -75,6 +79,33 @@ class FullQuotaTest {
   @Test
   @Tag("slow")
   void twoBacklogsOfARuleThatWaitsForAllSitesAreWorkedOff() {
+    returnWithTwoBacklogs();
+    stage.pass(60_000);
+
+    assertAlerted(4 * KEYS);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "Their answers to pulls fill the quota again, and they are left out again.",
+      withExceptions = KnownBug.class)
+  void theirSitesStayHeardOnceTheyHaveSentThem() {
+    returnWithTwoBacklogs();
+    for (int step = 0; step < 600 && alerts("+").isEmpty(); step++) {
+      stage.pass(100);
+    }
+    assertThat(alerts("+")).as("they take a moment at which all sites are heard").isNotEmpty();
+    Set<String> namedAgain = new TreeSet<>();
+    for (int step = 0; step < 50; step++) {
+      stage.pass(100);
+      namedAgain.addAll(stage.active().coordinator().unreachable());
+    }
+
+    KnownBug.breaks(() -> assertThat(namedAgain).isEmpty());
+  }
+
+  private void returnWithTwoBacklogs() {
     stage = stageWith(Stage.RULES.replace("0.6;", "0.6 WAIT FOR ALL SITES;"));
     stage.cut("s0");
     stage.cut("s2");
@@ -85,9 +116,6 @@ class FullQuotaTest {
     stage.heal("s0");
     stage.pass(6_000);
     stage.heal("s2");
-    stage.pass(60_000);
-
-    assertThat(alerts("+").size()).isPositive();
   }
 
   @Test
@@ -98,6 +126,25 @@ class FullQuotaTest {
     matchAtS1ForSeconds(4);
 
     assertOthersWereOnTime();
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "A site previews only so many of the statements that wait.",
+      withExceptions = KnownBug.class)
+  void norDoesOneWhoseReportsOutgrowItsPreviews() {
+    stage.pass(6_000);
+    for (int first = 0; first < 100_000; first += 10_000) {
+      stage.save("s0", phones(first, 10_000), 0.9, stage.active().nowMs());
+    }
+    matchAtS1ForSeconds(4);
+    for (int second = 0; second < 120 && alerts("other").size() < others.size(); second++) {
+      stage.pass(1_000);
+    }
+
+    assertThat(stage.alerts()).map(Command.Alert::key).containsExactlyInAnyOrderElementsOf(others);
+    KnownBug.breaks(this::assertOthersWereOnTime);
   }
 
   @Test
