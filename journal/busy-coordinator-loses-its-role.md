@@ -27,7 +27,7 @@ Of 1,186 alerts, 17 took over 2 s, and the slowest 8.4 s. One site had a run of 
 `StallTest`, `PauseMonitorTest`, `PatienceTest`, and `SlowDiskTest.distantMembersStayInServiceWhileAllTheirDisksStallForUnderASecond`.
 
 ## Cost
-For up to a minute after a stall, a real failure is noticed up to 400 ms later. A starved log replaces a dead leader after up to 2.3 s. The readers of a coordinator whose disk hangs wait half a second longer for its 503, and a leader that is cut off takes as much longer to step down.
+For up to a minute after a stall, a real failure is noticed up to 400 ms later, and [a silent site up to 600 ms](slack-after-a-stall.md). A starved log replaces a dead leader after up to 2.3 s. The readers of a coordinator whose disk hangs wait half a second longer for its 503, and a leader that is cut off takes as much longer to step down.
 
 ## What is left
 A first stall of over 300 to 400 ms, with no shorter one in the minute before, still moves the role (`StallTest.soDoesOneWhoseVeryFirstStallIsLong`, which is expected to fail).

@@ -11,4 +11,4 @@ We had [rejected this](window-is-not-held.md#whoever-drops-a-message-logs-it) fo
 
 **Test.** `DroppedReportsTest.noAlertPassesOverAnEventThatHadNoRoom` and `SentEventHoldsItsWindowTest.eventsThatHadNoRoomHoldAllWindowsOfTheirTime`.
 
-**Cost.** Matches in which that site has no part then wait for it too. A mark reaches twice as far from the present as its events do, so that few are needed.
+**Cost.** Matches in which that site has no part then wait for it too (`UnknownKeysTest`, which is expected to fail). A mark reaches twice as far from the present as its events do, so that few are needed.

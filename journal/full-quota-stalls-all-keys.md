@@ -42,6 +42,7 @@ While batches wait there for over 200 ms, an unheard site that has sent most of 
 ## What is left
 A heard site that had no outage can fill the quota all by itself. Its reports then [wait for credit](credits.md), and other keys' verdicts go on for as long as its [previews](previews.md#what-is-left) do.
 After that they wait, until there is room or the site is left out as stalled. Leaving it out at once would name a healthy site, and pass over events that should hold a window.
+`FullQuotaTest.norDoesOneWhoseReportsOutgrowItsPreviews` is expected to fail.
 
 Before the review's change, we ran the tester's case again on real processes for 80 s, with 96 MB of heap and all twelve nodes on four cores. **It was no better:** 8 of 40 matches at the healthy site took over 2 s, and the slowest 5.7 s.
 That one and two others came while the returning site was unheard, so its dropped reports can't have held them up. The shards were seconds behind, but we did not trace the cause.

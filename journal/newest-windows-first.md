@@ -24,5 +24,5 @@ In `NewestWindowsTest` four cases had no alert within 2 s before, and all have n
 ## What is left
 
 - The newest windows get only a turn's budget. If they are large themselves, they still wait.
-- So they do if the old events lie within a window and a `QUIET` of them.
+- So they do if the old events lie within a window and a `QUIET` of them. `NewestWindowsTest.itDoesNotIfTheFloodsAlertEndsItsQuietJustBefore` is expected to fail.
 - A match of late events does not count as newest.

@@ -25,6 +25,6 @@ A stuck load can replay twice as much, and does so in vain if the site is still 
 It also keeps fewer workers busy, and names its suspects half as fast. That also holds after an outage of all coordinators of over three minutes. We have not measured it at the full size.
 
 ## What is left
-An owner must live for 7 s and the load of one shard. For the first three minutes, quick takeovers can still leave the same matches waiting.
+An owner must live for 7 s and the load of one shard. For the first three minutes, quick takeovers can still leave the same matches waiting. `ShortLivedOwnersTest.threeOwnersOf20SecondsDoWhatOneDoesInHalfTheirTime` is expected to fail.
 
 After an outage of a site, they can do so for as long as that outage had lasted.

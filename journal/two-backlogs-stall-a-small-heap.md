@@ -56,6 +56,7 @@ Checked against the events, none was false, doubled or missing, and each had the
 ## What is left
 
 - On starved processors the sites can be `unheard` for minutes, and become so again while their answers fill the quota. A rule that waits for all sites raises no alert meanwhile. In the last run, the alerts paused twice for about 50 s.
+  A small heap is enough for that. With a budget of 4 MB and processors that cost nothing, the simulator takes 170 s for 40,000 matches, and names a site for most of that time. `FullQuotaTest.theirSitesStayHeardOnceTheyHaveSentThem` is expected to fail.
 - Such a backlog is still [worked off slowly](listing-under-a-backlog.md#what-is-left). Each second's chores still pass over all open keys several times.
 - Several light sites that had no outage can still pass the quota together. Their sources are refused long before that.
 - `PendingLister` remembers a few hundred bytes for each listed key that waits for an evaluation, which the budget does not count. In the one histogram that we took, with 16,000 keys open, it was at most 789 keys.

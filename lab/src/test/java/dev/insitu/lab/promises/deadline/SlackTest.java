@@ -22,7 +22,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * match is completed just after a beat, and needs a pull. docs/timing.md adds up the times.
  */
 class SlackTest {
-  private static final String SLACK_LASTS = "The timeouts have the slack that the stall has earned.";
+  private static final String SLACK_LASTS =
+      "The timeouts have the slack that the stall has earned.";
 
   enum Fault {
     NONE,
@@ -38,7 +39,10 @@ class SlackTest {
   @Tag("slow")
   void anAlertHasTimeToSpare(Fault fault) {
     List<Long> tookMs =
-        LongStream.range(0, 25).map(step -> timeAlert(farStage(), fault, 5 + 40 * step)).boxed().toList();
+        LongStream.range(0, 25)
+            .map(step -> timeAlert(farStage(), fault, 5 + 40 * step))
+            .boxed()
+            .toList();
 
     assertThat(tookMs).allMatch(ms -> ms <= 2_000);
   }

@@ -43,7 +43,8 @@ class UnknownKeysTest {
     Stage stage = new Stage(byPrefix, 1, world -> world.level = FeatureLevel.V8);
     long sentMs = stage.active().nowMs() - 60_000;
     Relevance first = Relevance.of(stage.world.script.rules().get(0));
-    append(stage, new Command.Sent(0, List.of(new Command.Mark(first, "+2", "s0", sentMs, sentMs))));
+    append(
+        stage, new Command.Sent(0, List.of(new Command.Mark(first, "+2", "s0", sentMs, sentMs))));
     stage.cut("s0");
     stage.restartCoordinators();
     stage.pass(10_000);
