@@ -44,6 +44,9 @@ class ConsoleMishapsTest {
       CREATE STREAM bills (sim TEXT, real UNCERTAIN BOOLEAN);
       CREATE RULE unbilled ON calls, bills PARTITION BY sim WITHIN 10 SECONDS PATTERN (made NOT billed)
         DEFINE made ON calls AS TRUE, billed ON bills AS real WITH PROBABILITY >= 0.6 SETTLE 0 SECONDS;
+      CREATE STREAM talks (talker TEXT, duration INT);
+      CREATE RULE lone ON talks PARTITION BY talker WITHIN 1 HOUR
+        HAVING COUNT(*) <= 2 AND SUM(duration) >= 100 SETTLE 5 SECONDS;
       CREATE RULE by_agent ON pay PARTITION BY agent WITHIN 1 HOUR HAVING COUNT(*) >= 900;
       CREATE RULE by_amount ON pay PARTITION BY amount WITHIN 1 HOUR HAVING COUNT(*) >= 900;
       CREATE RULE large ON pay PARTITION BY buyer WITHIN 1 HOUR WHERE amount = 100 HAVING COUNT(*) >= 1;
@@ -292,6 +295,22 @@ class ConsoleMishapsTest {
     assertThat(page.locator("#alert-evidence")).containsText("All of them give 70.0%");
     assertThat(page.locator("#alert-evidence")).not().containsText("≥ 100");
     assertThat(page.locator("#alert-evidence")).not().containsText("lower bound");
+  }
+
+  @Test
+  void aPartOfAWindowIsNotShownAsABoundOfTheWhole() throws Exception {
+    long sinceMs = coordinator.get("/v1/streams").get("now").asLong() - 120_000;
+    String rows = ((sinceMs - 60_000) + ",ana,5\n").repeat(3) + (sinceMs + 60_000) + ",ana,200\n";
+    Path talks = cluster.file("talks.csv", "time,talker,duration\n" + rows);
+    cluster.run("send", "--stream=talks", "--site=s0", talks);
+
+    open("investigate?rule=lone&value=ana&since=" + sinceMs);
+
+    assertThat(page.locator("#key-rules")).containsText("100.0% so far");
+    assertThat(page.locator("#key-rules")).containsText("1 so far, needs at most 2");
+    Assertions.assertThat(cluster.attempt("events", "talker", "ana", "--since", sinceMs).out())
+        .contains("1.0000 so far")
+        .doesNotContain(">= 1.0000");
   }
 
   @Test

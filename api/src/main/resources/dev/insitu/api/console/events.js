@@ -91,11 +91,10 @@ export function totalBars(totals, complete) {
     }
     const most = 1.05 * Math.max(Math.abs(expected), Math.abs(bound)) || 1;
     const share = (value) => `${Math.max(0, (100 * value) / most)}%`;
-    const sign = complete ? "" : comparison.startsWith(">") ? "≥ " : "≤ ";
     return html("div", { class: "total" },
       span("key", of),
-      span("", html("b", {}, expected === null ? "none" : sign + amount(expected)),
-        span("note", ` needs ${NEEDS[comparison]} ${Number(bound).toLocaleString([], { maximumFractionDigits: 9 })}`)),
+      span("", html("b", {}, expected === null ? "none" : amount(expected)),
+        span("note", `${complete ? "" : " so far,"} needs ${NEEDS[comparison]} ${Number(bound).toLocaleString([], { maximumFractionDigits: 9 })}`)),
       svg("svg", { class: "whole", height: 10, "aria-hidden": "true" },
         svg("rect", { class: "rail", y: 2, width: "100%", height: 6, rx: 3 }),
         svg("rect", { class: isMet({ expected, comparison, bound }) ? "reached" : "event", y: 2, width: share(expected), height: 6, rx: 3 }),

@@ -149,7 +149,7 @@ function verdict(rule, asked) {
   return html("div", { class: "verdict" },
     html("p", { class: "row" },
       span("", rule.name),
-      span("", `${rule.complete ? "" : "≥ "}${percent(rule.probability)} `, span(`pill ${rule.status}`, rule.status)),
+      span("", `${percent(rule.probability)}${rule.complete ? "" : " so far"} `, span(`pill ${rule.status}`, rule.status)),
       span("note whole", `${count(rule.event_count, "relevant event")} in the window to ${dateTime(rule.end)}`,
         !rule.complete && `; ${why}`)),
     totalBars(rule.totals, rule.complete),
@@ -160,7 +160,7 @@ function verdict(rule, asked) {
 function wholeVerdict(rule, key) {
   const ask = async () => {
     const { status, probability } = await get(`v1/rules/${encodeURIComponent(rule)}/keys/${encodeURIComponent(key)}`);
-    return [`The whole window gives ${status === "pending" ? "at least " : ""}${percent(probability)} `, span(`pill ${status}`, status)];
+    return [`The whole window gives ${percent(probability)}${status === "pending" ? " so far" : ""} `, span(`pill ${status}`, status)];
   };
   const holder = html("div", { class: "actions" }, button("Evaluate the whole window", () => load(holder, ask)));
   return holder;

@@ -202,13 +202,14 @@ public final class EventsCommand implements Callable<Integer> {
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("RULE", "STATUS", "PROBABILITY", "EVENTS", "TOTALS"));
     for (JsonNode rule : rules) {
-      String atLeast = rule.get("complete").asBoolean() ? "" : ">= ";
+      // Under SETTLE, the events that are missing may lower the probability.
+      boolean complete = rule.get("complete").asBoolean();
       rows.add(
           List.of(
               rule.get("name").asText(),
               rule.get("status").asText(),
-              atLeast + "%.4f".formatted(rule.get("probability").asDouble()),
-              atLeast + rule.get("event_count").asText(),
+              "%.4f".formatted(rule.get("probability").asDouble()) + (complete ? "" : " so far"),
+              (complete ? "" : ">= ") + rule.get("event_count").asText(),
               rule.get("totals").valueStream().map(RecordCsv::total).collect(joining("; "))));
     }
     output.table(rows);

@@ -17,7 +17,7 @@ import java.util.List;
  * How a key stands under one rule, by the events that an investigation has fetched. It costs the
  * sites and the shards nothing more.
  *
- * @param probability a lower bound, unless the summary is complete
+ * @param probability that of the fetched events. Without SETTLE, it is a lower bound of the whole.
  */
 public record KeyStanding(
     Rule rule,
