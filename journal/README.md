@@ -330,6 +330,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A restore skipped a list that nobody had changed](restore-skips-an-unchanged-list.md)
 - [An older verdict took the alert of a later one](restore-stripped-a-later-verdict.md)
 - [A restored alert was never revised](restored-alert-was-never-revised.md)
+- [An investigation gave false bounds under `SETTLE`](false-bounds-under-settle.md)
 - [A restored alert's rise was wrong](restored-alerts-rise.md)
 - [A second restore dropped alerts](second-restore-dropped-alerts.md)
 - [A restore left out an alert within another's QUIET](restore-left-out-a-quieted-alert.md)
