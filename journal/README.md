@@ -499,6 +499,10 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Rows without times were dropped from a later file](equal-rows-without-times.md)
 - [A link to a followed file doubled its last rows](link-to-a-followed-file.md)
 - [A followed file that was also sent by hand was doubled](followed-file-sent-by-hand.md)
+- [A killed sender's last batch came late, and was doubled](held-up-batch-of-a-killed-sender.md)
+- [A follower saved a series of exports again](series-of-followed-exports.md)
+- [A short file without times was taken for another](short-file-taken-for-another.md)
+- [A follower did not name the end of a file that was sent by hand](unnamed-last-line.md)
 - [`send` dropped files that differed only in a left-out column](files-that-differ-in-a-left-out-column.md)
 - [Gzip files of several members lost or cut rows](gzip-members.md)
 - [A zone's name was misread](names-of-zones.md)

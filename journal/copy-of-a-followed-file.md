@@ -21,7 +21,7 @@ A bookmark of 0.4.0 is matched by its checksum, and the file then gets a log.
 Two limits can't be removed:
 
 - A new file without times that has the same lines as an earlier one is, byte for byte, what `cp` leaves. One of the two cases must be misread, and the sender takes it for the copy if it has over ten rows.
-  A shorter one may well be new, so it is refused with that reason, unless its date or its inode shows it to be the earlier file.
+  A shorter one may well be new, so it is refused with that reason, unless it is [the earlier file renamed](short-file-taken-for-another.md), or has its name, as a repeated export does.
 - A site forgets a key after an hour. A sender that got no answer in that time has no way to learn whether the batch was saved.
 
 ## Test

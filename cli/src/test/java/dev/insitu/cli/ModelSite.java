@@ -1,5 +1,7 @@
 package dev.insitu.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.insitu.ingest.BadBatch;
@@ -17,11 +19,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 
 /** Saves batches as a site does, by a clock that a test sets, and forgets their keys as soon. */
@@ -33,11 +32,10 @@ final class ModelSite implements AutoCloseable {
   volatile long nowMs = System.currentTimeMillis();
   volatile boolean losesAnswers;
 
-  /** What it has refused stays refused, so a stopped sender's last try may arrive at any time. */
-  volatile boolean refusesAll;
+  /** Batches of so many rows stay on their way, unanswered, until {@link #releaseBatches}. */
+  volatile int heldUpRows;
 
-  private final Set<ByteBuffer> refused = new HashSet<>();
-  final AtomicInteger posts = new AtomicInteger();
+  private final Map<String, byte[]> heldUp = new HashMap<>();
   volatile String streamName = "calls";
 
   /** It begins to lose its answers once it has so many events. */
@@ -71,6 +69,16 @@ final class ModelSite implements AutoCloseable {
     return events.stream().map(event -> (int) ((Value.Int) event.value(0)).number()).toList();
   }
 
+  synchronized boolean hasHeldUpABatch() {
+    return !heldUp.isEmpty();
+  }
+
+  synchronized void releaseBatches() {
+    heldUpRows = 0;
+    heldUp.forEach(this::save);
+    heldUp.clear();
+  }
+
   void addColumn(String name) {
     stream = stream.replace(");", ", " + name + " TEXT NULL);");
   }
@@ -97,11 +105,8 @@ final class ModelSite implements AutoCloseable {
   }
 
   private Map<String, Object> save(String key, byte[] body) {
-    if (refusesAll) {
-      refused.add(ByteBuffer.wrap(body));
-    }
-    posts.incrementAndGet();
-    if (refused.contains(ByteBuffer.wrap(body))) {
+    if (heldUpRows > 0 && new String(body, UTF_8).lines().skip(1).count() == heldUpRows) {
+      heldUp.put(key, body);
       return Map.of("status", 503);
     }
     byKey.values().removeIf(saved -> saved.atMs() < nowMs - Time.KEPT_MS);

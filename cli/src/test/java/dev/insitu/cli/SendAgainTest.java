@@ -305,4 +305,25 @@ class SendAgainTest extends SendFixture {
     assertThat(site.numbers()).containsAll(upTo(21));
     KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
   }
+
+  @Test
+  @ExpectedToFail(value = "they look like two versions of one", withExceptions = KnownBug.class)
+  void twoFilesWithOneFirstRowAreBothSavedWhole() throws IOException {
+    site.send(append("a.csv", HEADER + rows(0, 30)));
+    site.send(append("b.csv", HEADER + rows(0, 10) + rows(30, 50)));
+
+    assertThat(site.numbers()).containsAll(upTo(50));
+    KnownBug.breaks(() -> assertThat(site.numbers()).hasSize(60));
+  }
+
+  @Test
+  @ExpectedToFail(value = "they look like two versions of one", withExceptions = KnownBug.class)
+  void twoFilesWithOnePathThatShareAFloodAreBothSavedWhole() throws IOException {
+    Path file = append("a.csv", HEADER + rows(0, 30));
+    site.send(file);
+    site.send(Files.writeString(file, HEADER + rows(30, 50) + rows(20, 30)));
+
+    assertThat(site.numbers()).containsAll(upTo(50));
+    KnownBug.breaks(() -> assertThat(site.numbers()).hasSize(60));
+  }
 }

@@ -2,6 +2,8 @@ package dev.insitu.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.testing.KnownBug;
+import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -11,6 +13,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither {@code send} nor {@code --watch} saves a row that the other has saved, or drops one. */
 class SendAndWatchTest extends SendFixture {
@@ -70,20 +73,110 @@ class SendAndWatchTest extends SendFixture {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aParcelThatWasUnderWayIsSentByHand(boolean itArrived) throws Exception {
-    site.refusesAll = !itArrived;
+    site.heldUpRows = itArrived ? 0 : 5;
     site.losesAnswers = itArrived;
     Path file = append("a.csv", HEADER + rows(0, 5));
     watch(NEVER_SECONDS);
-    TestCluster.await(() -> site.posts.get() > 0);
+    TestCluster.await(() -> site.hasHeldUpABatch() || !site.numbers().isEmpty());
     stopWatching();
-    site.refusesAll = false;
+    site.heldUpRows = 0;
     site.losesAnswers = false;
     site.send(append("a.csv", rows(5, 7)));
+    site.releaseBatches();
     watch(NEVER_SECONDS);
     assertSaved(7);
 
     site.send(file);
     assertSaved(7);
+  }
+
+  @Test
+  void aKilledSendersBatchArrivesAfterTheFollowerHasAskedForIt() throws Exception {
+    killWhileHeldUp(append("a.csv", HEADER + rows(0, 5)));
+    site.heldUpRows = 0;
+    append("a.csv", rows(5, 7));
+    watch(NEVER_SECONDS);
+    assertSaved(7);
+    site.releaseBatches();
+    assertSaved(7);
+
+    append("a.csv", rows(4, 5) + rows(7, 8));
+    TestCluster.await(() -> site.numbers().contains(7));
+    assertThat(site.numbers()).as("an equal row is another event").endsWith(4, 7);
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a whole batch is repeated", withExceptions = KnownBug.class)
+  void aKilledSendersBatchArrivesAfterTheFollowerHasSentAPartOfIt() throws Exception {
+    killWhileHeldUp(Files.writeString(folder.resolve("longer.csv"), HEADER + rows(0, 5)));
+    append("a.csv", HEADER + rows(0, 3));
+    watch(NEVER_SECONDS);
+    assertSaved(3);
+    site.releaseBatches();
+
+    assertThat(site.numbers()).containsAll(upTo(3));
+    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
+  }
+
+  private void killWhileHeldUp(Path file) throws Exception {
+    site.heldUpRows = 5;
+    Thread byHand = new Thread(() -> site.send(file));
+    byHand.start();
+    TestCluster.await(site::hasHeldUpABatch);
+    byHand.interrupt();
+    byHand.join();
+  }
+
+  @Test
+  void aCopyIsSentFromAnotherFolderWhileItsFollowerCatchesUp() throws Exception {
+    String text = HEADER + rows(0, 20_000);
+    Path copy = Files.writeString(folder.resolve("copy.csv"), text);
+    watch(NEVER_SECONDS);
+    awaitRound();
+    CompletableFuture<Run> byHand = CompletableFuture.supplyAsync(() -> site.send(copy));
+    TestCluster.await(() -> site.numbers().contains(0));
+    append("a.csv", text);
+    byHand.get();
+
+    assertSaved(20_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "a pipe takes no turns", withExceptions = KnownBug.class)
+  void aCopyIsPipedWhileItsFollowerCatchesUp() throws Exception {
+    Path pipe = folder.resolve("pipe");
+    assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
+    CompletableFuture<Run> byHand = CompletableFuture.supplyAsync(() -> site.send(pipe));
+    try (Writer writer = Files.newBufferedWriter(pipe)) {
+      append("a.csv", HEADER + rows(0, 5));
+      watch(NEVER_SECONDS);
+      assertSaved(5);
+      writer.write(HEADER + rows(0, 5));
+    }
+
+    assertThat(byHand.get().exitCode()).isZero();
+    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
+  }
+
+  @Test
+  void aFileThatItsFollowerRefusesIsKnownByItsPath() throws Exception {
+    Path file = append("a.csv", HEADER + rows(0, 20));
+    watch(NEVER_SECONDS);
+    assertSaved(20);
+    stopWatching();
+
+    assertThat(site.send(Files.writeString(file, HEADER + rows(1, 60))).exitCode()).isZero();
+    assertThat(site.numbers()).filteredOn(n -> n >= 0).isEqualTo(upTo(60));
+  }
+
+  @Test
+  void aFollowerNamesTheLastLineOfAFileThatWasSentByHand() throws Exception {
+    site.send(append("a.csv", HEADER + rows(0, 3)));
+    watch(NEVER_SECONDS);
+    assertSaved(3);
+    stopWatching();
+
+    assertThat(said).contains("a.csv, to line 4: 0 saved");
   }
 
   @Test

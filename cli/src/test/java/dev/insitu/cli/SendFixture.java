@@ -30,6 +30,10 @@ abstract class SendFixture {
   Path in;
   Path rejects;
   ModelSite site;
+
+  /** The standard output of the last follower that has ended. */
+  volatile String said = "";
+
   private Thread watcher = new Thread();
   private volatile String lastWords = "";
   private int probes;
@@ -51,7 +55,7 @@ abstract class SendFixture {
     stopWatching();
     List<Object> arguments = new ArrayList<>(List.of(options));
     arguments.addAll(List.of("--watch", in, "--rejects", rejects, "--settle", settleSeconds));
-    watcher = new Thread(() -> lastWords = site.send(arguments.toArray()).err());
+    watcher = new Thread(() -> {Run run = site.send(arguments.toArray()); said = run.out(); lastWords = run.err();});
     watcher.start();
   }
 

@@ -50,7 +50,7 @@ class WatchPropertyTest extends SendFixture {
       addRows(random);
       write(1 + random.nextInt(unwritten.length()));
       if (alsoByHand && operator.nextInt(6) == 0) {
-        sendByHand(operator.nextBoolean());
+        sendByHand(operator.nextBoolean(), operator.nextBoolean());
       }
       disturb(random);
       if (random.nextInt(3) == 0) {
@@ -117,9 +117,7 @@ class WatchPropertyTest extends SendFixture {
     }
   }
 
-  private void sendByHand(boolean isStopped) throws Exception {
-    // A request that a stopped sender has begun could arrive after the one that asks for it.
-    awaitRound();
+  private void sendByHand(boolean isStopped, boolean isCopy) throws Exception {
     if (isStopped) {
       stopWatching();
     }
@@ -128,7 +126,7 @@ class WatchPropertyTest extends SendFixture {
     site.send(
         "--rejects",
         folder.resolve("by-hand"),
-        isStopped ? Files.copy(file, folder.resolve("copy" + names++)) : file);
+        isCopy ? Files.copy(file, folder.resolve("copy" + names++)) : file);
     if (isStopped) {
       watch(NEVER_SECONDS);
     }

@@ -2,6 +2,7 @@ package dev.insitu.cli;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.insitu.host.Folders;
 import dev.insitu.protocol.clock.Time;
@@ -14,6 +15,7 @@ import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -283,8 +285,77 @@ class WatchTest extends SendFixture {
     assertThat(rejects.resolve("b.csv.refused.txt")).content().contains("a.csv", "have no times");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"date", "inode", "unfinished"})
+  void soItIsWhateverElseItHasOfTheOther(String likeness) throws Exception {
+    assumeTimesOfCreation();
+    FileTime date = FileTime.fromMillis(1_000);
+    Path first = append("a.csv", likeness.equals("unfinished") ? "n\n0\n1" : "n\n0\n");
+    Files.setLastModifiedTime(first, date);
+    watch(NEVER_SECONDS);
+    assertSaved(1);
+    stopWatching();
+    if (likeness.equals("inode")) {
+      Files.delete(first);
+    }
+    Path second = append("b.csv", "n\n0\n2\n");
+    if (likeness.equals("date")) {
+      Files.setLastModifiedTime(second, date);
+    }
+    watch(NEVER_SECONDS);
+
+    assertSaved(1);
+    assertThat(rejects.resolve("b.csv.refused.txt")).content().contains("a.csv", "have no times");
+  }
+
+  /** Without them, Java gives the time of the last change, or 0. */
+  private void assumeTimesOfCreation() throws IOException {
+    Path file = Files.createFile(folder.resolve("dated"));
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
+    assumeTrue(Files.readAttributes(file, BasicFileAttributes.class).creationTime().toMillis() > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {200, 150})
+  void anExportThatHasAnEarlierOneBelowItsNewRowsIsRefused(int keptRows) throws Exception {
+    append("a.csv", HEADER + rows(0, 200));
+    watch(NEVER_SECONDS);
+    assertSaved(200);
+    Files.move(append("b.tmp", HEADER + rows(200, 210) + rows(0, keptRows)), in.resolve("b.csv"));
+
+    TestCluster.await(() -> Files.exists(rejects.resolve("b.csv.refused.txt")));
+    assertSaved(200);
+    assertThat(rejects.resolve("b.csv.refused.txt")).content().contains("already, in a.csv");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatSharesAFloodWithAnotherIsSavedWhole(boolean isOneRow) throws Exception {
+    String flood = isOneRow ? rows(0, 1).repeat(200) : rows(0, 200);
+    append("a.csv", HEADER + flood + (isOneRow ? "" : rows(200, 201)));
+    watch(NEVER_SECONDS);
+    awaitRound();
+    Files.move(append("b.tmp", HEADER + rows(201, 202) + flood + rows(202, 203)), in.resolve("b.csv"));
+    TestCluster.await(() -> site.numbers().contains(202));
+
+    assertThat(site.numbers()).filteredOn(n -> n >= 0 && n < 200).hasSize(400);
+  }
+
+  @Test
+  @ExpectedToFail(value = "only first rows are looked up", withExceptions = KnownBug.class)
+  void anExportThatBeginsWithinAnEarlierOneIsNotSavedAgain() throws Exception {
+    append("a.csv", HEADER + rows(0, 200));
+    watch(NEVER_SECONDS);
+    assertSaved(200);
+    append("b.csv", HEADER + rows(10, 210));
+    TestCluster.await(() -> site.numbers().contains(209));
+
+    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
+  }
+
   @Test
   void aFileWithoutTimesIsReadOnAfterItIsRenamed() throws Exception {
+    assumeTimesOfCreation();
     Path file = append("a.csv", "n\n0\n");
     watch(NEVER_SECONDS);
     assertSaved(1);

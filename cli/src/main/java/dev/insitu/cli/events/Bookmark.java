@@ -3,7 +3,6 @@ package dev.insitu.cli.events;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.reference.trace.Lines;
-import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *     or 0 while it has none
  * @param tail a row after {@code place} that was taken without its line break, or else empty
  * @param tailSent whether that row was good
- * @param stamp the file's identity, size and date if all of it was read, or else empty
+ * @param stamp the file's identity, size and date if all of it was read, or else at most its identity
  * @param body null in a bookmark of 0.4.0, which has no {@link LineLog}, and whose {@code start} is
  *     the checksum of all lines through the first good row
  */
@@ -44,16 +43,18 @@ record Bookmark(
 
   /**
    * Whether the file with this stamp was written apart from the one that was read, and is not that
-   * one renamed. A stamp begins with the date and the size, and ends with the file's key, which a
-   * new file may get once the old one is deleted.
+   * one renamed.
    */
   boolean isOfOtherFileThan(String otherStamp) {
-    List<String> mine = List.of(stamp.split(" ", -1));
-    List<String> other = List.of(otherStamp.split(" ", -1));
-    return !stamp.isEmpty()
-        && !mine.get(0).equals(other.get(0))
-        && (mine.get(1).equals(other.get(1))
-            || !mine.get(mine.size() - 1).equals(other.get(other.size() - 1)));
+    return !stamp.isEmpty() && !identityIn(stamp).equals(identityIn(otherStamp));
+  }
+
+  /**
+   * A stamp ends with the file's key and the time of its creation. The key alone goes to a new file
+   * once the old one is deleted.
+   */
+  static String identityIn(String stamp) {
+    return stamp.substring(stamp.lastIndexOf(' ') + 1);
   }
 
   /** The number of lines that its {@link LineLog} is sure to have. */

@@ -112,7 +112,7 @@ final class Courier implements AutoCloseable {
     rejected.addAll(parcel.rejects());
     rejected.sort(Comparator.comparingLong(Reject::line));
     ledger.finish(outgoing, rejected);
-    if (saved > 0 || !rejected.isEmpty()) {
+    if (!parcel.rows().isEmpty() || !rejected.isEmpty()) {
       Bookmark end = parcel.bookmark();
       long line = end.place().lines() + end.tail().lines().count();
       output.result(

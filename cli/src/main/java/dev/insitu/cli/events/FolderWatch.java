@@ -45,8 +45,10 @@ final class FolderWatch implements Closeable {
       return path.getFileName() + " " + attributes.fileKey();
     }
 
+    /** It ends as {@link Bookmark#identityIn} needs. */
     String stamp() {
-      return attributes.lastModifiedTime().toMillis() + " " + attributes.size() + " " + identity();
+      String born = "@" + attributes.creationTime().to(TimeUnit.MICROSECONDS);
+      return attributes.lastModifiedTime().toMillis() + " " + attributes.size() + " " + identity() + born;
     }
   }
 

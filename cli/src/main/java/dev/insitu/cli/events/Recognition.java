@@ -232,6 +232,12 @@ final class Recognition {
         throw changed(other);
       }
     }
+    if (furthest == null && start.timed()) {
+      Optional<Bookmark> included = Inclusion.find(top, ledger);
+      if (included.isPresent()) {
+        throw changed(overlapWith(included.get()));
+      }
+    }
     return true;
   }
 

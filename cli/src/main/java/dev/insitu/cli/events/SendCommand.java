@@ -136,7 +136,7 @@ public final class SendCommand implements Callable<Integer> {
               : SentFiles.ofUser(System.getenv(), rejects, output::note).withThoseOfFollowers();
       for (Path file : files) {
         tally.begin(Lines.nameOf(file));
-        FolderLock turn = sent.turnToSend(file);
+        FolderLock turn = sent.turnToSend(file, startOf(file, stream, form));
         try (turn;
             EventFile rows = EventFile.open(open(file), stream, form, output::note);
             Progress progress = new Progress("send", sizeOf(file, rows) >> 20, " MB")) {
@@ -151,6 +151,19 @@ public final class SendCommand implements Callable<Integer> {
         throw new IllegalArgumentException(message, thrown);
       }
       throw new IOException(message + "; one more batch may be saved", thrown);
+    }
+  }
+
+  /** As in {@link Bookmark}, or 0 if it can't be known in advance. */
+  private static long startOf(Path file, Schema stream, FileForm form) throws IOException {
+    if (!Lines.isRereadable(file)) {
+      return 0;
+    }
+    try (EventFile rows = EventFile.open(Lines.open(file), stream, form, note -> {})) {
+      return FileStart.of(rows).fingerprint();
+    } catch (TraceException damaged) {
+      // It is told of when the file is read.
+      return 0;
     }
   }
 

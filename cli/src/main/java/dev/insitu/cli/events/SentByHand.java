@@ -21,11 +21,13 @@ final class SentByHand {
   private final Map<Long, SentFiles.UnendedRow> grown = new HashMap<>();
 
   private final List<Reject> rejected = new ArrayList<>();
+  private final String header;
   private int passedOver;
 
   SentByHand(
       Parcel parcel, String path, SentFiles sent, Sites sites, Map<String, SentRows.Matches> before)
       throws IOException {
+    header = parcel.header();
     matches = new HashMap<>(before);
     if (sent.all().isEmpty()) {
       return;
@@ -66,7 +68,7 @@ final class SentByHand {
     if (earlier == null) {
       return new BitSet();
     }
-    BitSet saved = earlier.findSaved(rows.stream().map(this::asLogged).toList());
+    BitSet saved = earlier.findSaved(rows.stream().map(this::asLogged).toList(), header);
     for (Row row : saved.stream().mapToObj(rows::get).toList()) {
       SentFiles.UnendedRow cut = grown.get(row.line());
       if (cut == null && earlier.isKnownOnlyByRows()) {

@@ -47,11 +47,11 @@ final class SentFiles {
   /**
    * One sending of one file.
    *
-   * @param source the fingerprint of the file's path and its site
+   * @param source the fingerprint of the file's path and its site, or a followed file's start
    * @param firstRow the fingerprint of the site's first row with a time
    * @param firstLine the line of that row
    * @param firstText the fingerprint of the site's first row as it was sent, without the columns
-   *     left out
+   *     left out. A follower's log has that of its file's path here.
    */
   record Sending(
       long source,
@@ -59,7 +59,11 @@ final class SentFiles {
       long firstLine,
       long firstText,
       FileTop.Origin origin,
-      BatchLog log) {}
+      BatchLog log) {
+    boolean wasFollowedAt(long path) {
+      return firstRow == 0 && firstText == path;
+    }
+  }
 
   /**
    * A last row without a line break, which its writer may not have finished.
@@ -154,27 +158,31 @@ final class SentFiles {
 
   /** Learns what a plain {@code send} has logged meanwhile. */
   void readAgain() throws IOException {
-    readAgain(folder);
-  }
-
-  private void readAgain(@Nullable Path logs) throws IOException {
-    if (logs != null && Files.isReadable(logs)) {
-      Folders.list(logs).forEach(this::add);
-    }
+    addNewLogs(folder);
     marked = 0;
   }
 
-  /** Waits until no follower is sending from its folder, and learns what those have logged. */
-  FolderLock turnToSend(Path file) throws IOException, InterruptedException {
+  private void addNewLogs(@Nullable Path logs) throws IOException {
+    if (logs != null && Files.isReadable(logs)) {
+      Folders.list(logs).forEach(this::add);
+    }
+  }
+
+  /**
+   * Waits until no follower is sending from its folder or from a file that begins alike, and learns
+   * what those have logged.
+   */
+  FolderLock turnToSend(Path file, long start) throws IOException, InterruptedException {
     FolderLock turn = FolderLock.NONE;
     if (folder != null && Lines.isRereadable(file)) {
       try {
-        turn = FolderLock.take(folder.resolve(FOLLOWERS), file, false);
+        turn = FolderLock.take(folder.resolve(FOLLOWERS), file, start, false);
       } catch (IOException hasNoLocks) {
         // Only a follower needs them, and that warns of it.
       }
+      addNewLogs(folder.resolve(FOLLOWERS));
       if (turn.isFollowed()) {
-        readAgain(folder.resolve(FOLLOWERS));
+        marked = 0;
       }
     }
     markNewRows();
@@ -182,10 +190,10 @@ final class SentFiles {
   }
 
   /**
-   * Waits until no plain {@code send} has a file of its folder. These must be the followers' logs.
+   * Waits until no plain {@code send} has a file of its folder or one that begins alike. These must be the followers' logs.
    */
-  FolderLock turnToFollow(Path file) throws IOException, InterruptedException {
-    return folder == null ? FolderLock.NONE : FolderLock.take(folder, file, true);
+  FolderLock turnToFollow(Path file, long start) throws IOException, InterruptedException {
+    return folder == null ? FolderLock.NONE : FolderLock.take(folder, file, start, true);
   }
 
   void markNewRows() throws IOException {

@@ -1,5 +1,6 @@
 package dev.insitu.cli.events;
 
+import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.events.Destination.Held;
 import dev.insitu.cli.events.SentFiles.Sending;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -55,6 +56,9 @@ final class SentRows {
     final BitSet matched;
     boolean confirmed;
 
+    /** Whether the site has said that it has nothing under the key. */
+    boolean isMissing;
+
     /** Whether more than its rows shows it to be of this file. */
     boolean isCertain;
 
@@ -71,6 +75,7 @@ final class SentRows {
   private final FileTop top;
   private final Sites sites;
   private final String site;
+  private final long path;
   private final long source;
   private final long addresses;
 
@@ -101,6 +106,7 @@ final class SentRows {
     this.top = top;
     this.sites = sites;
     this.site = site;
+    this.path = Fingerprints.of(path);
     name = site;
     source =
         Fingerprints.of(sites.path() + " " + (sites.reachesOnlyOne() ? "" : site) + " " + path);
@@ -225,23 +231,64 @@ final class SentRows {
     ofPath.clear();
   }
 
-  /** The positions of the saved ones among the rows that {@link #recognizesPath} has seen last. */
-  BitSet findSaved(List<Held> rows) throws IOException, InterruptedException {
+  /**
+   * The positions of the saved ones among the rows that {@link #recognizesPath} has seen last.
+   *
+   * @param header that of their batches
+   */
+  BitSet findSaved(List<Held> rows, String header) throws IOException, InterruptedException {
     BitSet saved = new BitSet();
     if (earlier.isEmpty()) {
       return saved;
     }
     Long2IntOpenHashMap unmatched = countsOf(rows);
+    List<Earlier> missing = new ArrayList<>();
     for (Iterator<Earlier> batches = earlier.values().iterator();
         batches.hasNext() && !unmatched.isEmpty(); ) {
-      if (!match(batches.next(), unmatched)) {
+      Earlier batch = batches.next();
+      if (!match(batch, unmatched)) {
         batches.remove();
+        if (batch.isMissing && batch.isCertain && batch.entry.addresses() == addresses) {
+          missing.add(batch);
+        }
+      }
+    }
+    for (Earlier batch : missing) {
+      if (repeat(batch.entry, rows, unmatched.clone(), header)) {
+        match(batch, unmatched);
       }
     }
     for (int position = rows.size() - 1; position >= 0; position--) {
       saved.set(position, !takeOne(unmatched, rows.get(position).fingerprint()));
     }
     return saved;
+  }
+
+  /**
+   * A batch that a site lacks may still be on its way, though its sender is dead. So if all its
+   * rows are among the unmatched ones, they leave under its key, and only one of the two is saved.
+   *
+   * @return whether it was sent. Only {@link #confirm} tells what became of it.
+   */
+  private boolean repeat(
+      BatchLog.Entry batch, List<Held> rows, Long2IntOpenHashMap unmatched, String header)
+      throws IOException, InterruptedException {
+    Map<Long, String> texts = new HashMap<>();
+    rows.forEach(held -> texts.put(held.row().fingerprint(), held.row().text()));
+    StringBuilder body = new StringBuilder(header);
+    LongBuffer sent = batch.rows();
+    for (int i = 0; i < batch.count(); i++) {
+      if (i == sent.limit() || !texts.containsKey(sent.get(i)) || !takeOne(unmatched, sent.get(i))) {
+        return false;
+      }
+      body.append(texts.get(sent.get(i)));
+    }
+    try {
+      onSaved(sites.post(site, body.toString(), batch.key()).get("site").asText());
+    } catch (Nodes.Refused | Nodes.Overloaded refused) {
+      // Either the first has arrived meanwhile, or the site would refuse that too.
+    }
+    return true;
   }
 
   /** Returns whether the batch may still match later rows. */
@@ -263,7 +310,9 @@ final class SentRows {
   }
 
   private boolean confirm(Earlier batch) throws IOException, InterruptedException {
-    batch.confirmed = sites.savedUnder(site, batch.entry.key()) == batch.entry.count();
+    int count = sites.savedUnder(site, batch.entry.key());
+    batch.isMissing = count == 0;
+    batch.confirmed = count == batch.entry.count();
     if (!batch.confirmed) {
       return false;
     }
@@ -305,6 +354,8 @@ final class SentRows {
         ofPath.addAll(sending.log().entries());
       } else if (adopted.contains(sending.source())) {
         sending.log().entries().forEach(this::adopt);
+      } else if (sending.wasFollowedAt(path)) {
+        ofPath.addAll(sending.log().entries());
       }
     }
   }

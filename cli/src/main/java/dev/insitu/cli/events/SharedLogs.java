@@ -22,7 +22,7 @@ final class SharedLogs {
   private final Path followed;
   private final Path rejects;
   private final Consumer<String> notes;
-  private final Map<Long, BatchLog> logs = new HashMap<>();
+  private final Map<String, BatchLog> logs = new HashMap<>();
   private SentFiles byHand = SentFiles.none();
   private SentFiles own = SentFiles.none();
   private long renewalNanos = System.nanoTime();
@@ -35,7 +35,7 @@ final class SharedLogs {
   }
 
   /**
-   * Waits until no {@code send} has a file of the folder. The follower does not need these logs
+   * Waits until no {@code send} has a file of the folder, or a copy of the parcel's. The follower does not need these logs
    * itself, so it goes on without.
    */
   synchronized FolderLock turnAt(Parcel parcel) throws IOException, InterruptedException {
@@ -47,22 +47,22 @@ final class SharedLogs {
         own = byHand.ofFollowers();
       }
       noteUnendedRow(parcel);
-      return own.turnToFollow(fileOf(parcel));
+      return own.turnToFollow(fileOf(parcel.bookmark()), parcel.bookmark().start());
     } catch (IOException failure) {
       goOnWithoutLogs(failure);
       return FolderLock.NONE;
     }
   }
 
-  private Path fileOf(Parcel parcel) {
-    return FileNames.in(followed, parcel.bookmark().name(), "");
+  private Path fileOf(Bookmark file) {
+    return FileNames.in(followed, file.name(), "");
   }
 
   private void noteUnendedRow(Parcel parcel) throws IOException {
     Bookmark end = parcel.bookmark();
     for (Row row : end.tailSent() ? parcel.rows() : List.<Row>of()) {
       if (row.line() > end.place().lines()) {
-        String path = SentFiles.pathOf(fileOf(parcel));
+        String path = SentFiles.pathOf(fileOf(parcel.bookmark()));
         byHand.onUnended(path, new FileTop(sites, end).origin(), row, row.line());
       }
     }
@@ -72,15 +72,16 @@ final class SharedLogs {
   synchronized SentByHand sentByHand(Parcel parcel, Map<String, SentRows.Matches> before)
       throws IOException {
     byHand.readAgain();
-    return new SentByHand(parcel, SentFiles.pathOf(fileOf(parcel)), byHand, sites, before);
+    return new SentByHand(parcel, SentFiles.pathOf(fileOf(parcel.bookmark())), byHand, sites, before);
   }
 
   synchronized void onSending(Bookmark file, String key, List<Held> batch) throws IOException {
     try {
-      BatchLog log = logs.get(file.start());
+      BatchLog log = logs.get(file.id());
       if (log == null) {
-        log = own.begin(file.start(), 0, 0, 0, new FileTop(sites, file).origin());
-        logs.put(file.start(), log);
+        long path = Fingerprints.of(SentFiles.pathOf(fileOf(file)));
+        log = own.begin(file.start(), 0, 0, path, new FileTop(sites, file).origin());
+        logs.put(file.id(), log);
       }
       if (log != null) {
         long[] rows = batch.stream().mapToLong(held -> held.row().fingerprint()).toArray();
@@ -92,7 +93,7 @@ final class SharedLogs {
   }
 
   synchronized void onSaved(Bookmark file, String site) throws IOException {
-    BatchLog log = logs.get(file.start());
+    BatchLog log = logs.get(file.id());
     try {
       if (log != null && !site.isEmpty()) {
         log.nameSite(site);

@@ -183,7 +183,7 @@ final class Shipment {
   }
 
   private BitSet findSaved(Destination to) throws IOException, InterruptedException {
-    BitSet saved = to.sent.findSaved(to.rows);
+    BitSet saved = to.sent.findSaved(to.rows, header);
     int[] rest = IntStream.range(0, to.rows.size()).filter(it -> !saved.get(it)).toArray();
     listener.savedByOthers(to.site, Arrays.stream(rest).mapToObj(to::row).toList()).stream()
         .forEach(position -> saved.set(rest[position]));
