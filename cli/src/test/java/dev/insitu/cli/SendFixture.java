@@ -55,7 +55,13 @@ abstract class SendFixture {
     stopWatching();
     List<Object> arguments = new ArrayList<>(List.of(options));
     arguments.addAll(List.of("--watch", in, "--rejects", rejects, "--settle", settleSeconds));
-    watcher = new Thread(() -> {Run run = site.send(arguments.toArray()); said = run.out(); lastWords = run.err();});
+    watcher =
+        new Thread(
+            () -> {
+              Run run = site.send(arguments.toArray());
+              said = run.out();
+              lastWords = run.err();
+            });
     watcher.start();
   }
 

@@ -335,7 +335,8 @@ class WatchTest extends SendFixture {
     append("a.csv", HEADER + flood + (isOneRow ? "" : rows(200, 201)));
     watch(NEVER_SECONDS);
     awaitRound();
-    Files.move(append("b.tmp", HEADER + rows(201, 202) + flood + rows(202, 203)), in.resolve("b.csv"));
+    Files.move(
+        append("b.tmp", HEADER + rows(201, 202) + flood + rows(202, 203)), in.resolve("b.csv"));
     TestCluster.await(() -> site.numbers().contains(202));
 
     assertThat(site.numbers()).filteredOn(n -> n >= 0 && n < 200).hasSize(400);

@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  *     or 0 while it has none
  * @param tail a row after {@code place} that was taken without its line break, or else empty
  * @param tailSent whether that row was good
- * @param stamp the file's identity, size and date if all of it was read, or else at most its identity
+ * @param stamp the file's identity, size and date if all of it was read, or else at most its
+ *     identity
  * @param body null in a bookmark of 0.4.0, which has no {@link LineLog}, and whose {@code start} is
  *     the checksum of all lines through the first good row
  */

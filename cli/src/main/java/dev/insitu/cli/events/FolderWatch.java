@@ -48,7 +48,12 @@ final class FolderWatch implements Closeable {
     /** It ends as {@link Bookmark#identityIn} needs. */
     String stamp() {
       String born = "@" + attributes.creationTime().to(TimeUnit.MICROSECONDS);
-      return attributes.lastModifiedTime().toMillis() + " " + attributes.size() + " " + identity() + born;
+      return attributes.lastModifiedTime().toMillis()
+          + " "
+          + attributes.size()
+          + " "
+          + identity()
+          + born;
     }
   }
 

@@ -21,8 +21,7 @@ final class Inclusion {
 
   private Inclusion() {}
 
-  static Optional<Bookmark> find(Recognition.Top file, Ledger ledger)
-      throws IOException {
+  static Optional<Bookmark> find(Recognition.Top file, Ledger ledger) throws IOException {
     Map<Long, Bookmark> byStart =
         ledger.bookmarks().stream()
             .filter(it -> it.loggedLines() - it.startLine() >= FEWEST_LINES)

@@ -166,7 +166,11 @@ final class OpenFile implements Closeable {
     }
     boolean whole = atEnd && !isUnfinished();
     bookmark =
-        bookmarkAt(bookmark.place(), bookmark.tail(), bookmark.tailSent(), whole ? stamp : Bookmark.identityIn(stamp));
+        bookmarkAt(
+            bookmark.place(),
+            bookmark.tail(),
+            bookmark.tailSent(),
+            whole ? stamp : Bookmark.identityIn(stamp));
     if (bytes.wasOverwritten() || (isEntered && bookmark.equals(before))) {
       return null;
     }

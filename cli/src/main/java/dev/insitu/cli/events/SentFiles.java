@@ -190,7 +190,8 @@ final class SentFiles {
   }
 
   /**
-   * Waits until no plain {@code send} has a file of its folder or one that begins alike. These must be the followers' logs.
+   * Waits until no plain {@code send} has a file of its folder or one that begins alike. These must
+   * be the followers' logs.
    */
   FolderLock turnToFollow(Path file, long start) throws IOException, InterruptedException {
     return folder == null ? FolderLock.NONE : FolderLock.take(folder, file, start, true);

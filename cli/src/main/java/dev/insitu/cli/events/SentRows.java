@@ -278,7 +278,9 @@ final class SentRows {
     StringBuilder body = new StringBuilder(header);
     LongBuffer sent = batch.rows();
     for (int i = 0; i < batch.count(); i++) {
-      if (i == sent.limit() || !texts.containsKey(sent.get(i)) || !takeOne(unmatched, sent.get(i))) {
+      if (i == sent.limit()
+          || !texts.containsKey(sent.get(i))
+          || !takeOne(unmatched, sent.get(i))) {
         return false;
       }
       body.append(texts.get(sent.get(i)));

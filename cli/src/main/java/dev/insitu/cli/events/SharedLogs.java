@@ -35,8 +35,8 @@ final class SharedLogs {
   }
 
   /**
-   * Waits until no {@code send} has a file of the folder, or a copy of the parcel's. The follower does not need these logs
-   * itself, so it goes on without.
+   * Waits until no {@code send} has a file of the folder, or a copy of the parcel's. The follower
+   * does not need these logs itself, so it goes on without.
    */
   synchronized FolderLock turnAt(Parcel parcel) throws IOException, InterruptedException {
     try {
@@ -72,7 +72,8 @@ final class SharedLogs {
   synchronized SentByHand sentByHand(Parcel parcel, Map<String, SentRows.Matches> before)
       throws IOException {
     byHand.readAgain();
-    return new SentByHand(parcel, SentFiles.pathOf(fileOf(parcel.bookmark())), byHand, sites, before);
+    return new SentByHand(
+        parcel, SentFiles.pathOf(fileOf(parcel.bookmark())), byHand, sites, before);
   }
 
   synchronized void onSending(Bookmark file, String key, List<Held> batch) throws IOException {
