@@ -6,10 +6,11 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.probability.CompiledSize;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Compiles the lanes of one catalog after another. A rule's text is compiled only once, whichever
@@ -79,7 +80,7 @@ public final class LaneCompiler {
 
   private Map<Integer, Lane> compile(
       Message.Catalog catalog, List<LaneSpec> specs, Map<String, LaneRule> byText) {
-    Map<Integer, Lane> later = new HashMap<>();
+    Map<Integer, Lane> later = new TreeMap<>();
     for (LaneSpec spec : specs) {
       Lane known = lanes.get(spec.id());
       later.put(
@@ -90,7 +91,8 @@ public final class LaneCompiler {
               ? known
               : new Lane(spec, catalog.streams(), known, byText));
     }
-    lanes = Map.copyOf(later);
+    // A site's members open lanes in this order, so it must be the same in every JVM.
+    lanes = Collections.unmodifiableMap(later);
     return lanes;
   }
 }

@@ -8,6 +8,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class LaneTest {
@@ -46,6 +47,22 @@ class LaneTest {
     LaneRule after = compile(compiler, "k TEXT, m INT, n INT", 0, Time.MAX_TIME);
 
     assertThat(after.evaluator().columns().stream()).containsExactly(2);
+  }
+
+  @Test
+  void lanesComeInTheOrderOfTheirIdsInEveryJvm() {
+    List<Schema> streams = List.of(Script.parseStream("CREATE STREAM s (k TEXT)"));
+    Rule rule =
+        Script.parseRule(
+            "CREATE RULE r ON s PARTITION BY k WITHIN 1 MINUTE HAVING COUNT(*) > 1", streams);
+    List<LaneSpec> lanes =
+        IntStream.range(0, 20)
+            .mapToObj(it -> LaneSpec.of(it * it, Plan.ADAPTIVE, List.of(rule)))
+            .toList();
+
+    assertThat(new LaneCompiler().compile(new Message.Catalog(1, 0, streams, lanes)).values())
+        .map(Lane::spec)
+        .isEqualTo(lanes);
   }
 
   private static LaneRule compile(LaneCompiler compiler, String columns, int lane, long untilMs) {
