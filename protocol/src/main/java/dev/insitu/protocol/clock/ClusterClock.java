@@ -90,6 +90,9 @@ public final class ClusterClock {
   /** Whether only wall clocks told this coordinator how long the cluster was off. */
   private boolean resumedByWallClocks;
 
+  /** This clock is as sure as one that was exact at this instant, and has drifted since. */
+  private long exactAtMs;
+
   private int objections;
   private long objectedMs = Time.MIN_TIME;
   private String source = "";
@@ -117,6 +120,7 @@ public final class ClusterClock {
             .orElse(new ClockOffsetEstimate(ClockSourceRank.WALL, offsetMs, 0));
     this.estimates = new ClockOffsetEstimates(node, own);
     this.trust = own.trust();
+    this.exactAtMs = trust == ClockSourceRank.BOOT_MEMORY ? startedMs : Time.MIN_TIME;
     this.provenOffsetMs =
         memory.map(kept -> kept.provenMs(start) - startedMs).orElse(Time.MIN_TIME);
   }
@@ -269,6 +273,7 @@ public final class ClusterClock {
       nextPingMs = isTimePlain() ? nextPingMs : monotonicMs;
       hearingEndsMs = monotonicMs + HEARING_MS;
     }
+    exactAtMs = active && confirmed ? monotonicMs : exactAtMs;
     leading = active;
     this.lead = lead;
     if (leading && !set && (monotonicMs >= hearingEndsMs || isTimePlain())) {
@@ -418,7 +423,7 @@ public final class ClusterClock {
       } else if (coordinators.contains(from) && holdsOutAgainst(heard)) {
         object(monotonicMs);
       } else if (!objectsTo(heard)) {
-        learn(from, heard.trust(), discounted(heard.offsetMs(), heard.roundTripMs()), monotonicMs);
+        take(from, heard, monotonicMs);
       }
     } else if (!trust.isLive() && Topology.indexOf(sites, from) >= 0) {
       Topology.Group site = sites.get(Topology.indexOf(sites, from));
@@ -427,6 +432,28 @@ public final class ClusterClock {
         settleIfDue(monotonicMs);
       }
     }
+  }
+
+  /**
+   * A coordinator may lead next, and the error of its last reading then stays in cluster time for
+   * good. So it keeps a clock that is surer than a reading, unless that proves it wrong.
+   */
+  private void take(String from, ClockOffsetEstimate heard, long monotonicMs) {
+    long errorMs = heard.roundTripMs() / 2;
+    long readAtMs = monotonicMs - Time.timeToDrift(errorMs);
+    if (!atSite && readAtMs < exactAtMs && Math.abs(heard.offsetMs() - ownOffsetMs()) <= errorMs) {
+      learn(from, heard.trust(), ownOffsetMs(), monotonicMs);
+    } else {
+      long beforeMs = ownOffsetMs();
+      learn(from, heard.trust(), discounted(heard.offsetMs(), heard.roundTripMs()), monotonicMs);
+      if (offsetMs != beforeMs || Math.abs(heard.offsetMs() - offsetMs) <= Time.CLOCK_NOISE_MS) {
+        exactAtMs = confirmed ? readAtMs : Time.MIN_TIME;
+      }
+    }
+  }
+
+  private long ownOffsetMs() {
+    return confirmed ? offsetMs : estimates.own().offsetMs();
   }
 
   /** Sites that are in reach but can't agree must not leave a proposal open for ever. */
@@ -455,7 +482,7 @@ public final class ClusterClock {
    */
   private long discounted(long theirOffsetMs, long roundTripMs) {
     boolean remembers = estimates.own().trust() == ClockSourceRank.BOOT_MEMORY;
-    long ownOffsetMs = confirmed ? offsetMs : estimates.own().offsetMs();
+    long ownOffsetMs = ownOffsetMs();
     long errorMs =
         (confirmed || remembers) && roundTripMs > Time.CLOCK_TOLERANCE_MS - ownErrorMs()
             ? roundTripMs / 2

@@ -29,6 +29,8 @@ final class ClockRoom {
   private final Set<Host> running = new HashSet<>();
   private final TreeMap<Long, List<Runnable>> inFlight = new TreeMap<>();
   private long trueMs = 1_800_000_000_000L;
+  private String lead = "x";
+  private boolean announcesLead;
   boolean cut;
 
   /** Whether the coordinators send each other a heartbeat in each second. */
@@ -143,6 +145,12 @@ final class ClockRoom {
     }
   }
 
+  /** Another coordinator leads from now on, and the others know it. */
+  void handOver(String name) {
+    lead = name;
+    announcesLead = true;
+  }
+
   void kill(String names) {
     hosts(names).forEach(running::remove);
     run(1_000);
@@ -200,7 +208,11 @@ final class ClockRoom {
           .forEach(other -> host.send(other.name, new Message.Heartbeat(List.of(), tick)));
     }
     host.clock.followLead(
-        host.name.equals("x") && now.monotonicMs() >= ELECTION_MS ? "x" : "", now.monotonicMs());
+        (host.name.equals(lead) || announcesLead && COORDINATORS.contains(host.name))
+                && now.monotonicMs() >= ELECTION_MS
+            ? lead
+            : "",
+        now.monotonicMs());
     host.clock
         .memory(now)
         .filter(later -> host.disk.map(last -> last.isOutdatedBy(later)).orElse(true))

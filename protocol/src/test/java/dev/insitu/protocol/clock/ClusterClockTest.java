@@ -307,6 +307,47 @@ class ClusterClockTest {
     assertTime(ALL, 0);
   }
 
+  /** A ping that waits for a busy lead reads a time that is ahead, and its sender leads next. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void takeoversDoNotRatchetTheTimeForward(boolean restarts) {
+    for (int turn = 1; turn <= 20; turn++) {
+      String next = String.valueOf(COORDINATORS.charAt((turn + 1) % 3));
+      room.host(next).heldMs = 50;
+      room.handOver(String.valueOf(COORDINATORS.charAt(turn % 3)));
+      if (restarts) {
+        room.kill(next);
+        room.start(next);
+      }
+      room.run(SETTLE_MS);
+      room.host(next).heldMs = 0;
+    }
+    assertTime(COORDINATORS, 0);
+  }
+
+  @Test
+  void aCoordinatorOnALongLineStillMendsASmallDrift() {
+    room.oneWayMs = 70;
+    room.kill("y");
+    start("y");
+    room.freeze("y", 40);
+    room.run(31 * 60_000);
+    assertTime(COORDINATORS, 0);
+  }
+
+  @Test
+  void aCoordinatorWithoutAMemoryMendsAFirstReadingThatWaited() {
+    room.oneWayMs = 40;
+    room.kill("y");
+    room.host("y").disk = Optional.empty();
+    room.host("y").heldMs = 60;
+    room.start("y");
+    room.run(1_000);
+    room.host("y").heldMs = 0;
+    room.run(SETTLE_MS);
+    assertTime(COORDINATORS, 0);
+  }
+
   @Test
   void oneMemberCannotMoveRunningCoordinatorsThatCheckTheirTime() {
     room.host("a").lieMs = 100 * 86_400_000L;
