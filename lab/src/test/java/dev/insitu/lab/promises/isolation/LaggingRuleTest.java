@@ -305,6 +305,24 @@ class LaggingRuleTest {
   }
 
   @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "No window is judged once it is over an hour old.",
+      withExceptions = KnownBug.class)
+  void thatMatchIsAlertedOnceTheRuleHasCaughtUp() {
+    aMatchThatExpiresBehindAnotherSitesWatermarkGetsItsGapThen();
+    String expired = phones.get(phones.size() - 1);
+    stage.world.sites.get("s1").forEach(member -> member.setMostRulePace(3_000));
+    stage.pass(120_000);
+    List<String> later = newPhones(1);
+    stage.save("s0", later, 0, stage.active().nowMs());
+    stage.pass(5_000);
+
+    assertThat(slipped()).containsAll(later);
+    KnownBug.breaks(() -> assertThat(slipped()).contains(expired));
+  }
+
+  @Test
   void deletingItLosesNoMatchAndHoldsUpNoOtherRule() {
     install(SLIP);
     callFor(20, 100);

@@ -2,6 +2,8 @@ package dev.insitu.lab.promises.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.testing.KnownBug;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.Stage;
@@ -69,6 +71,18 @@ class PausedKeyTest {
         .filteredOn(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs())
         .map(Command.Gap::site)
         .contains("s0", "s1", "s2");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No window is judged once it is over an hour old.",
+      withExceptions = KnownBug.class)
+  void thatMatchIsAlertedOnceTheDiskHasRoomAgain() {
+    theGapNamesTheSitesOfAMatchThatWaitedBehindTheFlood();
+    disk = PageStore.SIMULATED;
+    stage.pass(2 * MINUTE_MS);
+
+    KnownBug.breaks(() -> assertThat(stage.alerts()).isNotEmpty());
   }
 
   @Test

@@ -2,6 +2,8 @@ package dev.insitu.lab.promises.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.testing.KnownBug;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -149,6 +151,29 @@ class SiteWithoutRoomTest {
     stage.pass(85 * MINUTE_MS);
     assertThat(stage.gaps())
         .anyMatch(gap -> gap.concerns("added") && gap.fromMs() <= endMs && endMs <= gap.untilMs());
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "The events have expired when the site starts the rule.",
+      withExceptions = KnownBug.class)
+  void itsMatchIsAlertedOnceTheSiteHasRoom() {
+    aRuleThatItCannotStartAtAllHoldsUpNoOtherAndLeavesAGap();
+    stage.world.sites.get("s0").forEach(member -> member.site().admission().setMemoryFull(false));
+    setRoom(true);
+    stage.pass(5 * MINUTE_MS);
+    long laterMs = nowMs();
+    stage.call("s0", 2, 0.9, laterMs);
+    stage.pass(5_000);
+
+    List<Long> endsMs =
+        stage.alerts().stream()
+            .filter(alert -> alert.rule().equals("added"))
+            .map(Command.Alert::endMs)
+            .toList();
+    assertThat(endsMs).contains(laterMs);
+    KnownBug.breaks(() -> assertThat(endsMs).hasSize(2));
   }
 
   private void setRoom(boolean room) {
