@@ -97,12 +97,26 @@ public final class GapTracker {
   /**
    * The same for windows that only ceilings may have opened. A claim reaches back much further than
    * its events, and no match is undecided that ends before all events reported since the key
-   * opened.
+   * opened. A known event counts too, unless its window has long been judged.
    */
   public void onPending(ShardOutput.Pending pending, long nowMs) {
-    long eventMs =
-        Math.min(pending.knownEventMs(), oldestSince(pending.sinceBeat(), pending.site(), nowMs));
+    long eventMs = oldestSince(pending.sinceBeat(), pending.site(), nowMs);
+    if (pending.knownEventMs() < eventMs) {
+      eventMs = Math.min(eventMs, Math.max(pending.knownEventMs(), judgedUntilMs(pending, nowMs)));
+    }
     onWaiting(pending.site(), Math.max(pending.fromMs(), eventMs), nowMs);
+  }
+
+  /**
+   * Old events are sent again for a pull or an alert's evidence, which reopens their windows. Those
+   * that end before this instant had all their events, and were due, before the key opened and
+   * while all sites were still settled.
+   */
+  private long judgedUntilMs(ShardOutput.Pending pending, long nowMs) {
+    long beat = Math.min(pending.sinceBeat(), alertLog.settledBeatOfAll());
+    return Math.min(
+        oldestSince(beat, pending.site(), nowMs),
+        topology.timeOf(beat) - pending.settleMs());
   }
 
   /** No event that was reported since this beat, and that still waits for the site, is older. */

@@ -43,6 +43,11 @@ public final class SettledBeats {
     return last.laggards().getOrDefault(site, last.beat());
   }
 
+  public long settledBeatOfAll() {
+    Command.Settled last = lastSettled();
+    return last.laggards().values().stream().reduce(last.beat(), Math::min);
+  }
+
   /** No window that needs the site's unsettled events ends before this instant. */
   public long firstOpenMs(String site) {
     Long beat = lastSettled().firstOpenBeats().get(site);
@@ -66,7 +71,6 @@ public final class SettledBeats {
 
   /** The earliest end of an alert that may have been raised since all sites were last settled. */
   public long unsettledFromMs() {
-    long beat = lastSettled().laggards().values().stream().reduce(lastSettled().beat(), Math::min);
-    return Math.max(0, topology.timeOf(beat) - Time.EVALUATED_MS);
+    return Math.max(0, topology.timeOf(settledBeatOfAll()) - Time.EVALUATED_MS);
   }
 }

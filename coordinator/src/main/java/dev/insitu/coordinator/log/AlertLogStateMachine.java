@@ -357,6 +357,10 @@ public final class AlertLogStateMachine {
     return settled.settledBeat(site);
   }
 
+  public long settledBeatOfAll() {
+    return settled.settledBeatOfAll();
+  }
+
   public long firstOpenMs(String site) {
     return settled.firstOpenMs(site);
   }

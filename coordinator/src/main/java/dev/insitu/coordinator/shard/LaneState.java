@@ -494,6 +494,10 @@ public final class LaneState {
     return due == null || due.isEmpty() ? heldMs : due.firstMs();
   }
 
+  long longestSettleMs() {
+    return lane().members().stream().mapToLong(it -> it.rule().settleMs()).reduce(0, Math::max);
+  }
+
   /** The member in force for the windows of a rule that end at this instant, if it is here. */
   public @Nullable LaneRule answeringFor(String rule, long endMs) {
     for (LaneRule member : lane().members()) {

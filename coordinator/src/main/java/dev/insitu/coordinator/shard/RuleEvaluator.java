@@ -337,8 +337,9 @@ final class RuleEvaluator {
     // A site's debts are dated so that they expire alike.
     long fromMs = state.owedFromMs(key, pending) + context.lane().graceMs();
     long eventMs = state.firstEventMs(key, pending);
+    long settleMs = Math.max(0, state.longestSettleMs() - context.lane().graceMs());
     for (SiteId site : context.unheard()) {
-      environment.output().accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat));
+      environment.output().accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat, settleMs));
     }
     state.recordPending(key.state, pending);
     if (key.listedRules.add(owed.rule)) {

@@ -17,8 +17,9 @@ public sealed interface ShardOutput {
    *
    * @param knownEventMs the first of them at which an event is known, or the present
    * @param sinceBeat they were opened by the reports since this beat
+   * @param settleMs they may fall due so long after the instants by which they are dated here
    */
-  record Pending(SiteId site, long fromMs, long knownEventMs, long sinceBeat)
+  record Pending(SiteId site, long fromMs, long knownEventMs, long sinceBeat, long settleMs)
       implements ShardOutput {}
 
   /**
