@@ -265,6 +265,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [After a change of the authority, lost rules could not be taken back](new-authority.md)
 - [Nor could tokens and their revocations](tokens-under-a-new-authority.md)
 - [Short outages gave needless gaps in a long run](gaps-in-a-long-run.md)
+- [Takeovers moved cluster time ahead](time-crept-ahead.md)
+- [A site's members opened their lanes in different orders](order-of-lanes.md)
 - [Coordinators went on signing with a retired key](retired-key-goes-on-signing.md)
 - [A put of the text that a rule had was undone by an older change](put-of-the-same-text-is-undone.md)
 - [Revoking a user with many tokens took over 5 s](revoking-many-tokens.md)

@@ -4,8 +4,15 @@
 
 **How it showed.** From minute 93 on, six outages of a site each gave a `gap` for that site, and one for each rule that waits for all sites: 32 records. One of those outages took only 46 s. The gaps span windows of 60 to 69 minutes before. No alert was missed or false.
 
-**Cause.** It is not traced. `GapTracker` knows the age of late events only in whole minutes, and may carry a debt from one outage to the next. A returned site is now settled sooner, but the run was not repeated with that.
+**Cause.** We first suspected late events. But in each of the outages `/v1/pending` listed windows of long rules that were an hour old, mostly under `SETTLE`, and mostly just after a new event of their key.
+In the simulator such an event makes a site send the key's old events again for another rule of the lane. That opens their windows anew, and these then wait for the absent site.
+`GapTracker` owed a gap from the first known event among a key's pending ends, although that window had been judged an hour before.
 
-**What is left.** All of it, and there is no test yet.
+**Fix.** A known event counts only if its window may still be undecided: it has an event that was reported, or it fell due, since the key opened or since all sites were last settled.
+Both must have passed, so that an error in one of the two loses no gap.
 
-Cluster time also seems to have crept about 270 ms ahead of the wall clock in that run, which restarted all coordinators eight times. That is not traced either.
+**Test.** `GapOfALongRuleTest`, with and without a takeover. Its other cases check that a late event among those windows still gets its gap. The long run was not repeated.
+
+**What is left.** A new owner does not know the ages of settled events. If it takes over in the first 15 s of an outage, before the log has that site's debt, it may still go by the known events. We have this from reading.
+
+The same run showed [cluster time creeping ahead](time-crept-ahead.md).

@@ -8,4 +8,4 @@ These are arguments. None of the rejected changes was built.
 | A rule lags, or a key floods, for over an hour. | Its work arrives faster than it can be done, so the backlog grows for as long as that lasts. Any store is finite, so something must be dropped or refused in the end. | Keep the events until the backlog is worked off. That only moves the limit to the site's memory, and then the senders of all rules are refused for the sake of one. The narrowest cause must give way first. |
 | Loads are so slow that matches expire, and their `gap` names a site that had no fault. | The same, with the coordinators as what is too slow. | Name no site. A `gap`'s site says whose events the lost matches have, and not who is to blame, and readers search by it. |
 
-`LaggingRuleTest` and `NeedlessGapTest` check that such matches get their `gap`.
+`LaggingRuleTest` and `NeedlessGapTest` check that such matches get their `gap`. The alerts are expected failures of `LaggingRuleTest`, `PausedKeyTest` and `SiteWithoutRoomTest`.

@@ -115,8 +115,7 @@ public final class GapTracker {
   private long judgedUntilMs(ShardOutput.Pending pending, long nowMs) {
     long beat = Math.min(pending.sinceBeat(), alertLog.settledBeatOfAll());
     return Math.min(
-        oldestSince(beat, pending.site(), nowMs),
-        topology.timeOf(beat) - pending.settleMs());
+        oldestSince(beat, pending.site(), nowMs), topology.timeOf(beat) - pending.settleMs());
   }
 
   /** No event that was reported since this beat, and that still waits for the site, is older. */

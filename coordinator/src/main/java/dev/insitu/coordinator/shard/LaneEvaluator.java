@@ -584,7 +584,13 @@ public final class LaneEvaluator {
       for (KeyState.Party party : key.state.parties()) {
         environment
             .output()
-            .accept(new ShardOutput.Pending(party.site, blocked.firstMs(), eventMs, key.sinceBeat, state.longestSettleMs()));
+            .accept(
+                new ShardOutput.Pending(
+                    party.site,
+                    blocked.firstMs(),
+                    eventMs,
+                    key.sinceBeat,
+                    state.longestSettleMs()));
       }
     }
   }

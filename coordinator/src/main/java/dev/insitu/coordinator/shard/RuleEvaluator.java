@@ -339,7 +339,9 @@ final class RuleEvaluator {
     long eventMs = state.firstEventMs(key, pending);
     long settleMs = Math.max(0, state.longestSettleMs() - context.lane().graceMs());
     for (SiteId site : context.unheard()) {
-      environment.output().accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat, settleMs));
+      environment
+          .output()
+          .accept(new ShardOutput.Pending(site, fromMs, eventMs, key.sinceBeat, settleMs));
     }
     state.recordPending(key.state, pending);
     if (key.listedRules.add(owed.rule)) {

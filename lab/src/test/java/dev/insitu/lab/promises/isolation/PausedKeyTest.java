@@ -2,8 +2,6 @@ package dev.insitu.lab.promises.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.testing.KnownBug;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.Stage;
@@ -11,9 +9,11 @@ import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.site.lane.FloodLimits;
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * A phone has flooded s0 with more calls than a coordinator holds of one key, and its disk is full.

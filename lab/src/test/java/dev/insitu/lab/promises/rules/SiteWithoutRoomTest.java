@@ -2,11 +2,10 @@ package dev.insitu.lab.promises.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.testing.KnownBug;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.testing.KnownBug;
 import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -14,6 +13,7 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The cache of s0 is between 85 and 100% of its budget: it takes every batch, but no new rule. */
 class SiteWithoutRoomTest {
