@@ -94,7 +94,7 @@ class EntryModelTest {
 
   /** Each file has what its format's build made of entries from {@link Samples}. */
   @ParameterizedTest
-  @ValueSource(ints = {18, 19, 20})
+  @ValueSource(ints = {18, 19, 20, 21})
   void anEarlierFormatIsReadAndWrittenAsItsBuildDoes(int format) throws IOException {
     ByteReader file =
         new ByteReader(Files.readAllBytes(Path.of("src/test/golden/log-link-" + format + ".bin")));

@@ -32,7 +32,7 @@ class LinkFormatsTest {
 
   /** Each file has what its format's build made of {@link Samples} and {@link SiteTraffic}. */
   @ParameterizedTest
-  @ValueSource(ints = {16, 17, 18, 19, 20})
+  @ValueSource(ints = {16, 17, 18, 19, 20, 21})
   void anEarlierFormatIsReadAndWrittenAsItsBuildDoes(int format) throws IOException {
     ByteReader file =
         new ByteReader(Files.readAllBytes(Path.of("src/test/golden/links-" + format + ".bin")));
