@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
  * away owes a gap in case it returns too late.
  *
  * <p>A site that has been removed never returns. A revision leaves it out if the other sites prove
- * the hit, and else counts the events that the log has of it.
+ * the hit, and else counts the events that the log has of it. A certainty that is taken over from
+ * the alert is no such proof, as it may rest on any site that the alert counted.
  */
 public final class Revisions {
   private static final int PAGE = 64;
@@ -306,6 +307,9 @@ public final class Revisions {
   private void revise(
       Task task, Set<SiteId> back, Set<SiteId> recalled, long returnedMs, EvaluationContext live) {
     boolean certain = task.logged.isCertain() && !recalled.isEmpty();
+    if (certain && recallsRemoved(task)) {
+      return;
+    }
     List<SiteId> lost =
         live.unheard().stream()
             .filter(
@@ -335,12 +339,15 @@ public final class Revisions {
         && !finding.missesKnownEvent()
         && (staysCertain || !certain && !wouldLeaveOut && task.window.isHit(finding))) {
       double probability = Math.max(finding.probability(), certain ? task.alert.probability() : 0);
-      propose(task, finding.revision().withProbability(probability), finding);
+      propose(
+          task,
+          finding.revision().withProbability(probability),
+          finding,
+          certain ? removedCountedBy(task) : task.removed);
     } else if (!tookPart && !finding.awaitsBeat()) {
       ruleOut(task, back);
     } else if (finding.missesKnownEvent() || !moreMayCount) {
-      if (task.removed.isEmpty() && recallRemoved(task)) {
-        due.add(task);
+      if (recallsRemoved(task)) {
         return;
       }
       live.unheard().stream()
@@ -354,10 +361,26 @@ public final class Revisions {
     }
   }
 
-  /** Returns whether the log has events of the window from sites that have been removed since. */
-  private boolean recallRemoved(Task task) {
+  /**
+   * Returns whether the task starts again, with the events that the log has of sites that have been
+   * removed since. It does so only once.
+   */
+  private boolean recallsRemoved(Task task) {
+    if (!task.removed.isEmpty()) {
+      return false;
+    }
     task.removed = task.logged.recallRemoved(environment.sites().former());
+    if (!task.removed.isEmpty()) {
+      due.add(task);
+    }
     return !task.removed.isEmpty();
+  }
+
+  /** The removed sites that the alert did not leave out, or whose events the log has. */
+  private List<SiteId> removedCountedBy(Task task) {
+    return environment.sites().former().stream()
+        .filter(site -> task.removed.contains(site) || !task.alert.unheard().contains(site.name()))
+        .toList();
   }
 
   /** The latest context in which these unheard sites count too. */
@@ -377,11 +400,11 @@ public final class Revisions {
         task.window.outlastsMember() ? task.window.member.untilMs() : Time.MAX_TIME);
   }
 
-  private void propose(Task task, Command.Alert revision, WindowFetch.Finding finding) {
+  private void propose(Task task, Command.Alert revision, WindowFetch.Finding finding, List<SiteId> countedRemoved) {
     if (!finding.isTooLarge()) {
       CountedParts.forRecord(revision, finding.counted()).forEach(environment.proposer()::propose);
     }
-    task.ticket = environment.propose(revision, task.window.member.rule(), task.removed);
+    task.ticket = environment.propose(revision, task.window.member.rule(), countedRemoved);
   }
 
   /** These sites have no event in the window. */

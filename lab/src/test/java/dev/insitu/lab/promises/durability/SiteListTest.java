@@ -257,6 +257,35 @@ class SiteListTest {
         .containsExactly("s0", "s1", "s2");
   }
 
+  /** With eight calls at s0, the alert's evidence has none of the removed site's. */
+  @ParameterizedTest
+  @CsvSource({"1, s0 s1 s2", "8, s0"})
+  void aRevisionThatTakesItsCertaintyFromTheAlertLeavesOutNoSiteThatThisCounted(
+      int calls, String shown) {
+    Stage stage = start(Stage.RULES.replace(">= 2", ">= " + (calls + 1)), WITH);
+    stage.cut("s1");
+    stage.pass(3_000);
+    long endMs = stage.active().nowMs();
+    stage.call("s0", calls, 1, endMs - 2);
+    stage.call("s1", 1, 0.3, endMs - 1);
+    stage.call("s2", 1, 1, endMs);
+    stage.pass(3_000);
+
+    stage.cut("s0");
+    restart(stage, stage.active(), AFTER);
+    stage.restartCoordinators();
+    stage.pass(10_000);
+    stage.heal("s1");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts())
+        .map(Command.Alert::unheard)
+        .containsExactly(List.of("s1"), List.of());
+    Command.Alert revision = stage.alerts().get(1);
+    assertThat(revision.probability()).isEqualTo(1);
+    assertThat(revision.evidence()).map(it -> it.event().site()).containsOnly(shown.split(" "));
+  }
+
   @Test
   void suchARevisionIsNeverAsOfALaterTimeThanTheRemovedSitesEvents() {
     Stage stage = start(Stage.RULES, WITH);
