@@ -400,7 +400,8 @@ public final class Revisions {
         task.window.outlastsMember() ? task.window.member.untilMs() : Time.MAX_TIME);
   }
 
-  private void propose(Task task, Command.Alert revision, WindowFetch.Finding finding, List<SiteId> countedRemoved) {
+  private void propose(
+      Task task, Command.Alert revision, WindowFetch.Finding finding, List<SiteId> countedRemoved) {
     if (!finding.isTooLarge()) {
       CountedParts.forRecord(revision, finding.counted()).forEach(environment.proposer()::propose);
     }
