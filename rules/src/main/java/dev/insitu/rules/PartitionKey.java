@@ -6,6 +6,7 @@ import dev.insitu.rules.Predicate.ColumnRef;
 import dev.insitu.rules.Predicate.Operand;
 import java.math.BigDecimal;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -157,7 +158,7 @@ public record PartitionKey(List<Part> parts) {
       if (escape >= 0) {
         json.append('\\').append("\"\\bfnrt".charAt(escape));
       } else if (next < ' ') {
-        json.append("\\u%04x".formatted((int) next));
+        HexFormat.of().toHexDigits(json.append("\\u00"), (byte) next);
       } else {
         json.append(next);
       }
