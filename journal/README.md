@@ -188,6 +188,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The pending list left out a busy key's later windows without saying so](busy-key-listed-in-part.md)
 - [Two decided windows stayed in the pending list](window-listed-by-the-last-owner.md)
 - [Rules said `lagging` that had no backlog](lagging-without-a-backlog.md)
+- [A lead ended its teammate's lag](lead-ended-a-teammates-lag.md)
 - [Each page of the pending list waited a second](each-page-waited-a-second.md)
 - [What a page of pending windows waits for](what-a-page-waits-for.md)
 - [A pending window outlived the version that had listed it](window-of-the-old-version.md)

@@ -18,7 +18,7 @@ Both cases came with [the fix that lets a backlog show in a rule's status](listi
 ## Fix
 
 1. After a takeover or a site's return, alerts count only if they come 2 s after they were due (`LateBacklogs`). Those that an outage of over a minute has held back are due after a minute, as in the lab's checker.
-   A lag that was only the lead's own backlog ends with that backlog (`RuleSupervisor`).
+   A lag that was only the lead's own backlog ends with that backlog, [unless it has teammates](lead-ended-a-teammates-lag.md) (`RuleSupervisor`).
 2. Parked keys count only against the rules that some parked key was in doubt about (`OverdueKeys`).
 
 ## Test

@@ -76,7 +76,10 @@ public final class RuleSupervisor {
     long onTimeSinceMs = Time.MAX_TIME;
     long loggedMs = Time.MIN_TIME;
 
-    /** Whether the lag has been only a backlog of this lead's, whose end nothing can feign. */
+    /**
+     * Whether the lag has been only a backlog of this lead's, whose end nothing can feign. A lead
+     * with teammates can't tell, as its own figures may have overwritten all of theirs.
+     */
     boolean isOwnBacklog;
 
     /** The last lag that the lead has logged or seen. Any other comes from a teammate. */
@@ -300,6 +303,7 @@ public final class RuleSupervisor {
             : Math.min(watch.onTimeSinceMs, nowMs);
     watch.isOwnBacklog =
         now.behindSinceMs() == Time.MAX_TIME
+            && shards.owned() == Shards.ALL
             && !isOthersLag
             && (logged.lagMs() > 0 ? watch.isOwnBacklog : lateBacklogs.isLate(name));
     if (progress.lagMs() == 0
