@@ -63,6 +63,8 @@ Each cell has three runs, alternating, of the slow readers and then the flood: t
 Nodes that share so few cores have only the quick compiler, so their warm-up now has 8 beats in place of 22. We did not take the heaps, which would cost a local cluster 6 GB.
 With both changes, on the busy development machine, three alerts of each load were late, by up to 0.43 and 0.31 s. What is left is the first pass: a batch is saved whole, and nothing can pass its pushes.
 
+At 0.6.0 each load ran once more, on eight cores of a machine whose others were overloaded. The slowest other alert took 2.4 s beside 168,000 matches, 2.5 s beside 60 costly keys, and 4.9 s beside 21,000 matches and 6,300 readers. We did not trace these.
+
 ## What was tried for faults that strike together
 
 We ran ten of the simulator's test classes with a beat of 250 ms. `noAlertIsLateWhenFaultsStrikeTogether` then passed, and no test that had passed failed.
