@@ -306,8 +306,8 @@ class ConsoleMishapsTest {
 
     open("investigate?rule=lone&value=ana&since=" + sinceMs);
 
-    assertThat(page.locator("#key-rules")).containsText("100.0% so far");
-    assertThat(page.locator("#key-rules")).containsText("1 so far, needs at most 2");
+    assertThat(page.locator("#key-rules")).containsText("so far 100.0%");
+    assertThat(page.locator("#key-rules")).containsText("so far 1 needs at most 2");
     Assertions.assertThat(cluster.attempt("events", "talker", "ana", "--since", sinceMs).out())
         .contains("1.0000 so far")
         .doesNotContain(">= 1.0000");

@@ -93,8 +93,8 @@ export function totalBars(totals, complete) {
     const share = (value) => `${Math.max(0, (100 * value) / most)}%`;
     return html("div", { class: "total" },
       span("key", of),
-      span("", html("b", {}, expected === null ? "none" : amount(expected)),
-        span("note", `${complete ? "" : " so far,"} needs ${NEEDS[comparison]} ${Number(bound).toLocaleString([], { maximumFractionDigits: 9 })}`)),
+      span("", !complete && span("note", "so far "), html("b", {}, expected === null ? "none" : amount(expected)),
+        span("note", ` needs ${NEEDS[comparison]} ${Number(bound).toLocaleString([], { maximumFractionDigits: 9 })}`)),
       svg("svg", { class: "whole", height: 10, "aria-hidden": "true" },
         svg("rect", { class: "rail", y: 2, width: "100%", height: 6, rx: 3 }),
         svg("rect", { class: isMet({ expected, comparison, bound }) ? "reached" : "event", y: 2, width: share(expected), height: 6, rx: 3 }),

@@ -149,7 +149,7 @@ function verdict(rule, asked) {
   return html("div", { class: "verdict" },
     html("p", { class: "row" },
       span("", rule.name),
-      span("", `${percent(rule.probability)}${rule.complete ? "" : " so far"} `, span(`pill ${rule.status}`, rule.status)),
+      span("", `${rule.complete ? "" : "so far "}${percent(rule.probability)} `, span(`pill ${rule.status}`, rule.status)),
       span("note whole", `${count(rule.event_count, "relevant event")} in the window to ${dateTime(rule.end)}`,
         !rule.complete && `; ${why}`)),
     totalBars(rule.totals, rule.complete),

@@ -36,7 +36,7 @@ async function turnTo(others) {
 function row(pending) {
   return html("li", {}, html("a", { class: "row", href: address("#investigate", { rule: pending.rule, value: pending.key }) },
     span("key", pending.key),
-    span("", pending.reason ? "…" : `${percent(pending.at_least)} so far`),
+    span("", pending.reason ? "…" : `so far ${percent(pending.at_least)}`),
     span("note", pending.rule),
     span("note", dateTime(pending.end)),
     span("note whole", pending.reason ? "still being evaluated" : `waits for ${some(pending.waiting_for)}`)));
