@@ -173,7 +173,7 @@ public final class RestorePlanner {
     for (ListEntry entry : saved.getAnnotatedList()) {
       ListEntry found = rows.find(own, entry.getText()).orElse(null);
       if (found != null
-          && ((found.getVersion().equals(own.getBaseVersion()) && isUploadOf(saved, own))
+          && ((standsAsUploaded(found, own) && isUploadOf(saved, own))
               || (own.getLacksReasons() && hasLostReason(found, entry)))) {
         EditList.Builder edit =
             EditList.newBuilder()
@@ -187,6 +187,13 @@ public final class RestorePlanner {
                 logChecksPlans() ? edit.setOnlyOver(found.getVersion().getNumber()) : edit));
       }
     }
+  }
+
+  /** Whether no user has edited it since the last upload was asked for, and nothing since that. */
+  private static boolean standsAsUploaded(ListEntry entry, ListHead own) {
+    ListVersion version = entry.getVersion();
+    return version.equals(own.getBaseVersion())
+        || (version.hasEditedMs() && version.getNumber() < own.getBaseVersion().getNumber());
   }
 
   /**

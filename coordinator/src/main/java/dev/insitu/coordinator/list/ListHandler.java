@@ -219,6 +219,7 @@ public final class ListHandler implements StateHandler {
   /**
    * The edits that were made during the upload stay on top of it. An expiry that was set before the
    * upload is one of those that it drops, so an uploaded entry that has expired meanwhile returns.
+   * So is whatever a restore or a recovery has brought back meanwhile.
    */
   private void commit(Batch batch, CommitListUpload commit) {
     ListHead head = head(commit.getList());
@@ -240,12 +241,25 @@ public final class ListHandler implements StateHandler {
     if (commit.hasDifference()) {
       next.setDifference(commit.getDifference().toBuilder().setDifference(true).setFloor(floor));
     }
+    // A recovery logs its own expiries before its commit.
+    boolean dropsRestored = level().allows(FeatureLevel.V14) && !commit.getLacksReasons();
     rows.scanFeed(
         floor.getNumber(),
         edit -> {
           boolean uploaded = rows.isIn(commit.getBase(), edit.getTextBytes().toByteArray());
-          if (uploaded && edit.getExpiryOf() > 0 && edit.getExpiryOf() <= floor.getNumber()) {
-            // It stays an edit, since the upload's difference may lack the entry.
+          // Those that give way stay edits, since the upload's difference may lack their entries.
+          if (dropsRestored && rows.isRestored(edit)) {
+            write(
+                batch,
+                rows,
+                ListEntry.newBuilder()
+                    .setText(edit.getText())
+                    .setPresent(uploaded)
+                    .setVersion(edit.getVersion())
+                    .build());
+          } else if (uploaded
+              && edit.getExpiryOf() > 0
+              && edit.getExpiryOf() <= floor.getNumber()) {
             write(batch, rows, edit.toBuilder().setPresent(true).clearExpiryOf().build());
           } else {
             next.setSize(next.getSize() + (edit.getPresent() ? 1 : 0) - (uploaded ? 1 : 0));

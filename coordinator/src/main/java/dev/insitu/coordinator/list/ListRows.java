@@ -131,10 +131,21 @@ public final class ListRows {
     ListVersion lowest = head.getBase().getFloor();
     ListVersion version = head.getVersion();
     while (editedMs(version) > atMs && version.getNumber() > lowest.getNumber()) {
-      byte[] row = store.get(STATE, versionKey(version.getNumber() - 1));
-      version = row == null ? lowest : Protos.parse(ListVersion.parser(), row);
+      version = version(version.getNumber() - 1).orElse(lowest);
     }
     return version;
+  }
+
+  /** Whether no user has made this edit, or set the expiry that has. */
+  boolean isRestored(ListEntry edit) {
+    return edit.getExpiryOf() > 0
+        ? version(edit.getExpiryOf()).filter(ListVersion::hasEditedMs).isPresent()
+        : edit.getVersion().hasEditedMs();
+  }
+
+  private Optional<ListVersion> version(long number) {
+    return Optional.ofNullable(store.get(STATE, versionKey(number)))
+        .map(row -> Protos.parse(ListVersion.parser(), row));
   }
 
   byte[] piece(long run, int number) {

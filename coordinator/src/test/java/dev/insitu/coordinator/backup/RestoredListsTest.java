@@ -176,8 +176,20 @@ class RestoredListsTest {
       model.clear();
       model.putAll(backup.entries());
       editedMs = backup.editedMs();
+      log.apply(ListCommands.begin(LIST, id));
+      // A recovery from the sites, or another restore, may be logging its expiries just then.
+      ListEntry.Builder other =
+          ListEntry.newBuilder().setText("e" + random.nextInt(5)).setPresent(true);
+      if (random.nextBoolean()) {
+        log.apply(
+            ListCommands.edit(
+                EditList.newBuilder()
+                    .setList(LIST)
+                    .setEntry(other.setExpiresMs(nowMs + TestLog.DAY_MS))
+                    .setAtMs(editedMs)
+                    .setRestores(true)));
+      }
       log.apply(
-          ListCommands.begin(LIST, id),
           ListCommands.stage(LIST, id, 0, backup.list().getChanges()),
           ListCommands.commit(
               CommitListUpload.newBuilder()

@@ -15,6 +15,8 @@ import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.CommitListUpload;
+import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
@@ -110,6 +112,47 @@ class ListHandlerTest {
   }
 
   @Test
+  void anUploadDropsWhatARestoreHasBroughtBackMeanwhileAndKeepsAUsersEdits() {
+    upload(2, Set.of("dropped", "lasting", "expired"), () -> {});
+
+    upload(
+        4,
+        Set.of("lasting", "expired"),
+        () -> {
+          bringBack("dropped", nowMs + 9_000);
+          bringBack("lasting", nowMs + 9_000);
+          bringBack("expired", nowMs);
+          add("brief", nowMs, new HashMap<>());
+          add("users", 77_000, new HashMap<>());
+          expire();
+        });
+
+    assertThat(entries()).isEqualTo(Map.of("lasting", 0L, "expired", 0L, "users", 77_000L));
+    assertThat(head().getSize()).isEqualTo(3);
+    assertThat(log.lists().rows("hot").expiring(9))
+        .map(ListEntry::getText)
+        .containsExactly("users");
+  }
+
+  @Test
+  void aRecoveryKeepsTheExpiriesThatItHasBroughtBack() {
+    apply(ListCommands.begin("hot", 2));
+    Iterator<Change> entries = List.of(Change.of("guest", true)).iterator();
+    apply(ListCommands.stage("hot", 2, 0, ChangeWriter.piece(entries, 20)));
+    bringBack("guest", 77_000);
+
+    apply(
+        ListCommands.commit(
+            CommitListUpload.newBuilder()
+                .setList("hot")
+                .setBase(ListRun.newBuilder().setId(2).setPieces(1).setChanges(1))
+                .setLacksReasons(true)
+                .setAtMs(++nowMs)));
+
+    assertThat(entries()).isEqualTo(Map.of("guest", 77_000L));
+  }
+
+  @Test
   void aVersionThatTheLogHasLostCountsAsLostUntilAnUpload() {
     edit(ListEntry.newBuilder().setText("a").setPresent(true));
     ListVersion known = head().getVersion();
@@ -148,12 +191,7 @@ class ListHandlerTest {
         model.putAll(meanwhile);
       } else if (kind < 3) {
         long atMs = nowMs;
-        apply(
-            new Command.Envelope(
-                CommandBody.newBuilder()
-                    .setExpireListEntries(
-                        ExpireListEntries.newBuilder().setList("hot").setAtMs(atMs))
-                    .build()));
+        expire();
         model.values().removeIf(expiresMs -> expiresMs > 0 && expiresMs <= atMs);
       } else if (kind < 9) {
         add("e" + random.nextInt(50), random.nextBoolean() ? 0 : nowMs + random.nextInt(30), model);
@@ -183,6 +221,22 @@ class ListHandlerTest {
     ListEntry.Builder entry = ListEntry.newBuilder().setText(text).setPresent(true);
     edit(expiresMs == 0 ? entry : entry.setExpiresMs(expiresMs));
     model.put(text, expiresMs);
+  }
+
+  private void bringBack(String text, long expiresMs) {
+    apply(
+        ListCommands.edit(
+            EditList.newBuilder()
+                .setList("hot")
+                .setEntry(
+                    ListEntry.newBuilder().setText(text).setPresent(true).setExpiresMs(expiresMs))
+                .setAtMs(++nowMs)
+                .setRestores(true)));
+  }
+
+  private void expire() {
+    ExpireListEntries.Builder expire = ExpireListEntries.newBuilder().setList("hot").setAtMs(nowMs);
+    apply(new Command.Envelope(CommandBody.newBuilder().setExpireListEntries(expire).build()));
   }
 
   private void edit(ListEntry.Builder entry) {

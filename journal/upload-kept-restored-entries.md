@@ -1,0 +1,13 @@
+# An upload kept what a restore or a recovery had brought back meanwhile
+
+A tester (a model) found it, in three forms.
+
+**How it showed.** A list was put while the coordinators took it back from the sites, or while a restore gave its entries their reasons. The put was confirmed, but the list kept 81 and 3,500 entries that the file lacked, and they raised alerts.
+A restore during a recovery left 50 of 300 entries without their reasons for good.
+
+**Cause.** Both log each reason or expiry as an edit, and an upload keeps on top every edit that was made after it was asked for. A restore then gave reasons only to entries that no edit had touched.
+
+**Fix.** From level 14, an upload keeps only users' edits, and the expiries that those have set. A recovery's own commit still keeps its edits. At any level from 12, a restore also gives its reason to an entry that was only brought back during the last upload.
+Stopping those edits when an upload begins would have needed no level, but leaves the time for which its file arrives, and loses the expiries if the upload is abandoned.
+
+**Tests.** `ListHandlerTest.anUploadDropsWhatARestoreHasBroughtBackMeanwhileAndKeepsAUsersEdits`, and `RestoredListsTest`.
