@@ -342,6 +342,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A restored rule counted as a user's](restored-rule-counted-as-changed.md)
 - [Restored alerts had another version's severity](one-number-for-two-texts.md)
 - [`restore --overwrite` lost to a change that only a site had](overwrite-lost-to-a-sites-change.md)
+- [An upload kept what a restore or a recovery had brought back meanwhile](upload-kept-restored-entries.md)
 - [Two restores at once lost alerts](two-restores-at-once.md)
 - [A restore undid edits of a list](restore-undid-list-edits.md)
 - [A restore gave a case's id to another key](restore-reused-a-case-id.md)
