@@ -10,4 +10,6 @@ A restore during a recovery left 50 of 300 entries without their reasons for goo
 **Fix.** From level 14, an upload keeps only users' edits, and the expiries that those have set. A recovery's own commit still keeps its edits. At any level from 12, a restore also gives its reason to an entry that was only brought back during the last upload.
 Stopping those edits when an upload begins would have needed no level, but leaves the time for which its file arrives, and loses the expiries if the upload is abandoned.
 
+The property test then found that an interrupted restore can give a list the very number and date of the backup's version, so that the next one brought no reasons back. Such versions are now compared by their contents.
+
 **Tests.** `ListHandlerTest.anUploadDropsWhatARestoreHasBroughtBackMeanwhileAndKeepsAUsersEdits`, and `RestoredListsTest`.

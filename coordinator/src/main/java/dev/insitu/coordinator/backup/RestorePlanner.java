@@ -340,7 +340,8 @@ public final class RestorePlanner {
             .orElse(0);
     ListRows rows = lists.rows(name);
     if (lostMs == 0 && lists.heads().stream().anyMatch(it -> it.getName().equals(name))) {
-      if (own.getVersion().equals(saved.getVersion())) {
+      // Restores date their versions alike, so only a user's version stands for its contents.
+      if (own.getVersion().equals(saved.getVersion()) && !own.getVersion().hasEditedMs()) {
         return ListStanding.SAME;
       }
       if (ListDigest.hasEntries(rows, own, saved)) {
