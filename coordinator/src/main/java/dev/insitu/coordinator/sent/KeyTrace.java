@@ -14,6 +14,7 @@ import dev.insitu.rules.WorkBudget;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +29,12 @@ final class KeyTrace {
   private static final long MOST_TESTING_UNITS = 20 * WorkBudget.UNITS_PER_MILLISECOND;
 
   private static final int FEW_MARKS = 64;
+
+  /** Further doubts become marks at once, which nothing clears up. */
+  private static final int MOST_DOUBTS = 64;
+
+  /** A run of events that may be relevant to a rule. */
+  private record Doubt(SentEvent run, LaneRule rule) {}
 
   /** It was logged in this beat, ahead of its events. */
   record StandIn(Mark mark, long beat) {}
@@ -47,7 +54,10 @@ final class KeyTrace {
   List<Mark> tested = new ArrayList<>();
 
   /** The same for those that may be, as when they came without a column of the rule. */
-  List<Mark> doubtful = new ArrayList<>();
+  private List<Mark> doubtful = new ArrayList<>();
+
+  /** The first of those, which go once the same events have come with the rule's columns too. */
+  private final List<Doubt> doubts = new ArrayList<>(0);
 
   /** By site, the last beat in which such an event or a mark came. */
   final Map<String, Long> doubtfulBeats = new HashMap<>(0);
@@ -98,11 +108,22 @@ final class KeyTrace {
     return rows;
   }
 
+  /** The marks of the events that may be relevant to a rule of the lane. */
+  List<Mark> doubtful() {
+    if (doubts.isEmpty()) {
+      return doubtful;
+    }
+    List<Mark> marks = new ArrayList<>(doubtful);
+    doubts.forEach(doubt -> marks.add(markOf(doubt.run().event(), key, doubt.rule())));
+    return Mark.joined(marks);
+  }
+
   /** Takes in the key's rows in these chunks that it has not read yet. */
   void readOn(List<IndexView.Followed> chunks, long hash, SentLog log) {
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
     int tag = SentIndex.tagOf(hash);
     int joinedSize = tested.size() + doubtful.size();
+    int rowsBefore = rows;
     for (IndexView.Followed one : chunks) {
       int from = entriesRead.put(one.chunk, one.entries);
       for (SentIndex.Place place :
@@ -115,6 +136,34 @@ final class KeyTrace {
       }
     }
     joinMarks();
+    if (rows > rowsBefore) {
+      doubts.removeIf(this::isClearedUp);
+    }
+  }
+
+  /**
+   * Whether each event of the run has also come with the rule's columns, as for another key. It has
+   * then been tested, and has a mark of its own if it is relevant.
+   */
+  private boolean isClearedUp(Doubt doubt) {
+    SentEvent run = doubt.run();
+    if (!run.hasSeq()) {
+      return false;
+    }
+    BitSet cleared = new BitSet();
+    events.forEach(
+        (other, copies) -> {
+          long first = Math.max(0, other.seq() - run.seq());
+          long until = Math.min(run.copies(), other.seq() + copies - run.seq());
+          if (other.hasSeq()
+              && first < until
+              && other.event().time() == run.event().time()
+              && other.event().site().equals(run.event().site())
+              && other.columns().covers(doubt.rule().columns())) {
+            cleared.set((int) first, (int) until);
+          }
+        });
+    return cleared.cardinality() == run.copies();
   }
 
   private void joinMarks() {
@@ -161,9 +210,13 @@ final class KeyTrace {
       }
       if (sent.columns().covers(rule.columns()) && !isDatedEarlier(sent)) {
         tested.add(markOf(sent.event(), key, rule));
+        continue;
+      }
+      doubtfulBeats.merge(sent.event().site(), beat, Math::max);
+      if (doubts.size() < MOST_DOUBTS) {
+        doubts.add(new Doubt(sent, rule));
       } else {
         doubtful.add(markOf(sent.event(), key, rule));
-        doubtfulBeats.merge(sent.event().site(), beat, Math::max);
       }
     }
   }
