@@ -213,7 +213,8 @@ public final class UnheardEvents {
     Stream<Mark> withoutEvents =
         Stream.concat(trace.logged.stream(), trace.standIns.stream().map(KeyTrace.StandIn::mark))
             .flatMap(mark -> counted(mark, rule, context));
-    Stream<Mark> doubtful = Stream.concat(trace.doubtful().stream().filter(isOfRule), withoutEvents);
+    Stream<Mark> doubtful =
+        Stream.concat(trace.doubtful().stream().filter(isOfRule), withoutEvents);
     return Stream.concat(
             trace.tested.stream().filter(isOfRule.and(isInSpan)),
             doubtful.filter(isInSpan.and(isRefuted.negate())))

@@ -72,7 +72,8 @@ class EventSentTwiceTest {
     long nowMs = stage.active().nowMs();
     List<Event> calls =
         Stream.of(callees.split(" "))
-            .map(to -> List.<Value>of(new Value.Text("+1"), new Value.Text(to), new Value.Chance(1)))
+            .map(
+                to -> List.<Value>of(new Value.Text("+1"), new Value.Text(to), new Value.Chance(1)))
             .map(row -> new Event(nowMs, site, row))
             .toList();
     assertThat(stage.offer("", new Batch(stage.world.script.streams().get(0), null, 0, calls)))
