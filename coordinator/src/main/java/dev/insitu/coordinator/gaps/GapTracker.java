@@ -334,7 +334,13 @@ public final class GapTracker {
           firstOpenBeats.put(stream.site.name(), topology.beatOf(firstOpenMs));
         }
       } else if (reachedBeat < beat) {
-        laggards.put(stream.site.name(), Math.max(settledBeat, reachedBeat));
+        // The log drops the debt of an absence only when the site moves on, if but by a beat.
+        boolean isWorkedOff =
+            alertLog.owedFromMs(stream.site.name()) < Time.MAX_TIME
+                && Math.min(beat, checkpointedBeat)
+                    > Math.max(settledBeat, topology.beatOf(stream.changedMs));
+        laggards.put(
+            stream.site.name(), Math.max(settledBeat + (isWorkedOff ? 1 : 0), reachedBeat));
         // What was saved earlier matters only to the rules that lag, and so only from their start.
         long unjudgedMs =
             topology.timeOf(Math.min(beat, checkpointedBeat)) - Time.LATEST_MS - 2 * MINUTE_MS;

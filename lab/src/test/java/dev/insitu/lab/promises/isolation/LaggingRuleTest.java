@@ -322,6 +322,23 @@ class LaggingRuleTest {
     KnownBug.breaks(() -> assertThat(slipped()).contains(expired));
   }
 
+  /** Such a debt would grow old, and then give a gap every five minutes. */
+  @Test
+  void aSiteThatReturnsWhileItStandsStillOwesNothingForItsAbsence() {
+    install(SLIP);
+    stage.world.sites.get("s1").forEach(member -> member.setMostRulePace(1e-4));
+    stage.save("s1", newPhones(10), 0, stage.active().nowMs());
+    stage.pass(180_000);
+    stage.cut("s2");
+    stage.pass(30_000);
+    assertThat(stage.active().coordinator().alertLog().owedFromMs("s2")).isLessThan(Time.MAX_TIME);
+
+    stage.heal("s2");
+    stage.pass(180_000);
+
+    assertThat(stage.active().coordinator().alertLog().owedFromMs("s2")).isEqualTo(Time.MAX_TIME);
+  }
+
   @Test
   void deletingItLosesNoMatchAndHoldsUpNoOtherRule() {
     install(SLIP);
