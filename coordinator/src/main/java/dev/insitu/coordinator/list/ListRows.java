@@ -148,6 +148,14 @@ public final class ListRows {
         .map(row -> Protos.parse(ListVersion.parser(), row));
   }
 
+  /** Whether it has been filled since this instant, or may have been for all that its rows tell. */
+  public boolean mayBeFirstFilledAfter(long atMs) {
+    ListHead head = head();
+    ListVersion then = versionAt(head, atMs);
+    long madeMs = then.getNumber() == 1 ? then.getChangedMs() : editedMs(then);
+    return head.getVersion().getNumber() > 0 && (then.getNumber() == 0 || madeMs > atMs);
+  }
+
   byte[] piece(long run, int number) {
     byte[] piece = store.get(STATE, pieceKey(run, number));
     if (piece == null) {

@@ -2,21 +2,28 @@ package dev.insitu.coordinator.revision;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Rule;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What the alert log has of the events in an alert's window, for the sites that can't be asked. */
 public final class LoggedWindow {
+  /** A list's first filling may take so long to end the lanes that took it for empty. */
+  private static final long FILLING_MS = 5_000;
+
   private final Command.Alert alert;
-  private final CountedEvents log;
+  private final Rule rule;
+  private final AlertLogStateMachine log;
   private @Nullable List<CountedEvents.Whole> logged;
   private List<SiteId> removed = List.of();
 
-  public LoggedWindow(Command.Alert alert, CountedEvents log) {
+  public LoggedWindow(Command.Alert alert, Rule rule, AlertLogStateMachine log) {
+    this.rule = rule;
     this.alert = alert;
     this.log = log;
   }
@@ -37,7 +44,7 @@ public final class LoggedWindow {
     return sites.stream().filter(this::has).toList();
   }
 
-  public List<PushedEvent> eventsOf(SiteId site, LaneRule rule) {
+  public List<PushedEvent> eventsOf(SiteId site, LaneRule member) {
     CountedEvents.Whole whole = latestOf(site);
     return whole == null
         ? List.of()
@@ -45,7 +52,8 @@ public final class LoggedWindow {
             .filter(one -> one.event().site().equals(site.name()))
             .map(
                 one ->
-                    new PushedEvent(one.event(), site, one.savedBeat(), one.seq(), rule.columns()))
+                    new PushedEvent(
+                        one.event(), site, one.savedBeat(), one.seq(), member.columns()))
             .toList();
   }
 
@@ -56,7 +64,8 @@ public final class LoggedWindow {
   }
 
   private CountedEvents.@Nullable Whole latestOf(SiteId site) {
-    logged = logged == null ? log.of(alert) : logged;
+    logged =
+        logged == null ? log.counted().of(alert).stream().filter(this::holds).toList() : logged;
     return logged.stream()
         .filter(whole -> whole.window().asOfMs() >= alert.asOfMs())
         .filter(whole -> isCertain() || !isCertain(whole.window()))
@@ -65,6 +74,13 @@ public final class LoggedWindow {
         .filter(whole -> !removed.contains(site) || hasEventOf(whole, site))
         .reduce((earlier, later) -> later)
         .orElse(null);
+  }
+
+  /** A list's first filling changes which of the earlier events count. */
+  private boolean holds(CountedEvents.Whole whole) {
+    long sinceMs = whole.window().asOfMs() - FILLING_MS;
+    return rule.lists().stream()
+        .noneMatch(list -> log.lists().rows(list).mayBeFirstFilledAfter(sinceMs));
   }
 
   private static boolean hasEventOf(CountedEvents.Whole whole, SiteId site) {

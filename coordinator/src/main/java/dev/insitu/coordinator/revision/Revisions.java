@@ -225,7 +225,11 @@ public final class Revisions {
       return;
     }
     Task task =
-        new Task(offset, alert, window, new LoggedWindow(alert, environment.alertLog().counted()));
+        new Task(
+            offset,
+            alert,
+            window,
+            new LoggedWindow(alert, window.member.rule(), environment.alertLog()));
     alert.unheard().stream()
         .map(environment.sites()::named)
         .filter(Objects::nonNull)
