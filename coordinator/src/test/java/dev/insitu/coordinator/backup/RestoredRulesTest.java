@@ -2,6 +2,9 @@ package dev.insitu.coordinator.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Set;
+import dev.insitu.testing.KnownBug;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.TestLog;
@@ -45,6 +48,30 @@ class RestoredRulesTest {
         .containsEntry(RestorePlanner.Outcome.ABANDONED, 1L);
     assertThat(TestBackups.restore(copy, backup, NOW_MS))
         .doesNotContainKey(RestorePlanner.Outcome.ABANDONED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The log forgets at the next put whether it has refused a version.",
+      withExceptions = KnownBug.class)
+  void theRestoreOfAnOlderBackupTellsNothingOfIt() {
+    Set<RestorePlanner.Outcome> outcomes = restoreAfterAnOlderBackup();
+
+    KnownBug.breaks(() -> assertThat(outcomes).doesNotContain(RestorePlanner.Outcome.ABANDONED));
+  }
+
+  @Test
+  void norDoesItMakeTheLogForgetTheRefusal() {
+    copy.apply(command(put(5, PUT_MS)));
+    copy.apply(new Command.RefuseRule("each", 2, "too costly", TAKEN_MS + 1));
+
+    assertThat(restoreAfterAnOlderBackup()).contains(RestorePlanner.Outcome.ABANDONED);
+  }
+
+  private Set<RestorePlanner.Outcome> restoreAfterAnOlderBackup() {
+    log.apply(command(put(5, PUT_MS)));
+    putInForce(copy, put(4, NOW_MS).setRestoresMs(PUT_MS - 600_000));
+    return TestBackups.restore(copy, TestBackups.backUp(store, TAKEN_MS), NOW_MS + 9_000).keySet();
   }
 
   @Test
