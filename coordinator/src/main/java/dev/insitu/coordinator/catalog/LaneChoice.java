@@ -57,12 +57,20 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
                 .filter(it -> keepsItsInstant(rule, it, fromMs, Time.MIN_TIME, 0));
     if (continued.isPresent()) {
       Held before = continued.get();
-      // One that has counted all events hands on the instant of a cluster's first rules.
-      HeldRules.Kept kept =
-          new HeldRules.Kept(selectionOf(before), Math.max(FIRST_MS, countsFromMs(before)));
-      return before.rule().fromNow() && before.graceMs() == LaneSpec.graceOf(rule, level)
+      // Only its own versions show how long a lane has kept its claims.
+      boolean hasClaims =
+          !level.allows(FeatureLevel.V14)
+              || keepers(held, before)
+                  .filter(it -> it.lane() == before.lane())
+                  .anyMatch(
+                      it ->
+                          keepsItsInstant(
+                              rule, it, fromMs, held.foundedMs(), spareMs(held, before, rule)));
+      return before.rule().fromNow()
+              && before.graceMs() == LaneSpec.graceOf(rule, level)
+              && hasClaims
           ? new LaneChoice(OptionalInt.of(before.lane()), before.kept())
-          : among(covering, kept, rule, fromMs, level);
+          : among(covering, handedOn(before), rule, fromMs, level);
     }
     // Another rule's wider selection is worth having only for its earlier events.
     boolean looksBack = !rule.fromNow() && fromMs > Time.MIN_TIME;
@@ -124,14 +132,12 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
    */
   private static Optional<Held> continued(
       HeldRules held, List<Held> inForce, Rule rule, long fromMs) {
-    // Sites keep events for a lane's longest window, also while only a retired version has that.
     Stream<Held> whole =
         inForce.stream()
             .filter(before -> before.rule().fromNow() || held.level().allows(FeatureLevel.V13))
             .filter(
                 before ->
-                    held.all().stream()
-                        .filter(it -> it.lane() == before.lane() && !it.preparing())
+                    keepers(held, before)
                         .anyMatch(
                             it ->
                                 keepsItsInstant(
@@ -145,6 +151,27 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
         : whole
             .filter(it -> it.rule().name().equals(rule.name()) || hasTextOf(it.rule(), rule))
             .min(Comparator.comparingLong(LaneChoice::countsFromMs));
+  }
+
+  /**
+   * The versions for whose windows sites keep the events that this one counts, be they retired. An
+   * edit may have left some in another lane with the same archive.
+   */
+  private static Stream<Held> keepers(HeldRules held, Held before) {
+    return held.all().stream()
+        .filter(it -> !it.preparing())
+        .filter(
+            it ->
+                it.lane() == before.lane()
+                    || (held.level().allows(FeatureLevel.V14)
+                        && it.kept() != null
+                        && haveOneName(it.rule(), before.rule())
+                        && Objects.equals(specOf(handedOn(it)), specOf(handedOn(before)))));
+  }
+
+  /** One that has counted all events hands on the instant of a cluster's first rules. */
+  private static HeldRules.Kept handedOn(Held before) {
+    return new HeldRules.Kept(selectionOf(before), Math.max(FIRST_MS, countsFromMs(before)));
   }
 
   /**
@@ -165,8 +192,7 @@ record LaneChoice(OptionalInt lane, HeldRules.@Nullable Kept kept) {
    */
   private static long spareMs(HeldRules held, Held before, Rule rule) {
     boolean isLeft =
-        held.all().stream()
-            .filter(it -> it.lane() == before.lane() && !it.preparing())
+        keepers(held, before)
             .allMatch(it -> rule.withinMs() <= it.rule().withinMs() + Time.LATEST_MS);
     return isLeft ? Time.LATEST_MS : 0;
   }

@@ -2,11 +2,15 @@ package dev.insitu.coordinator.catalog;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import java.time.Instant;
+import java.util.Collection;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a version from becoming live if some site may lack events of its first windows. */
@@ -18,7 +22,8 @@ final class MissingEvents {
    *
    * @param due whether it would otherwise be activated now
    */
-  static @Nullable String refusal(EvaluationContext context, LaneRule member, boolean due) {
+  static @Nullable String refusal(
+      EvaluationContext context, LaneRule member, Collection<Lane> lanes, boolean due) {
     List<SiteId> lacking =
         context.allowances().keptFromMs(member).keySet().stream()
             .filter(site -> !member.rule().fromNow() && !lacksNoMore(context, member, site))
@@ -31,7 +36,7 @@ final class MissingEvents {
           "some have expired at " + lacking.get(0).name(),
           "after " + Instant.ofEpochSecond(readyMs / 1000));
     }
-    if (!due || isKeptEverywhere(context, member)) {
+    if (!due || isKeptEverywhere(context.lane(), member, lanes)) {
       return null;
     }
     List<String> silent =
@@ -60,11 +65,18 @@ final class MissingEvents {
                     && context.allowances().keptFromMs(other).containsKey(site));
   }
 
-  /** A window that is or was in force is one for which all sites of the lane keep their events. */
-  private static boolean isKeptEverywhere(EvaluationContext context, LaneRule member) {
+  /**
+   * A window that is or was in force is one for which all sites of the lane keep their events. They
+   * do so for every lane with the same archive.
+   */
+  private static boolean isKeptEverywhere(Lane own, LaneRule member, Collection<Lane> lanes) {
+    LaneSpec.Keep keep = own.spec().keep();
     return member.withinMs() <= Time.SURE_WINDOW_MS
         || member.rule().fromNow()
-        || context.lane().members().stream()
+        || Stream.concat(
+                Stream.of(own),
+                lanes.stream().filter(it -> keep != null && keep.equals(it.spec().keep())))
+            .flatMap(lane -> lane.members().stream())
             .anyMatch(other -> !other.isPreparing() && other.withinMs() >= member.withinMs());
   }
 

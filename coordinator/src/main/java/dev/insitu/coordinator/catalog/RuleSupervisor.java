@@ -207,7 +207,8 @@ public final class RuleSupervisor {
     for (EvaluationContext context : shards.contexts(nowMs)) {
       for (LaneRule member : context.lane().members()) {
         boolean same = id.equals(new VersionId(member.rule().name(), member.version()));
-        String lack = same ? MissingEvents.refusal(context, member, true) : null;
+        String lack =
+            same ? MissingEvents.refusal(context, member, shards.compiledLanes(), true) : null;
         if (lack != null) {
           return new Command.RefuseRule(id.name(), id.version(), lack, atMs);
         }
@@ -357,7 +358,9 @@ public final class RuleSupervisor {
     boolean prepared =
         context.keepsUp(member)
             && !(member.isPreparing() && shards.isRescanning(context.lane().id(), member.id()));
-    String lack = MissingEvents.refusal(context, member, prepared || isOverdue(member, nowMs));
+    String lack =
+        MissingEvents.refusal(
+            context, member, shards.compiledLanes(), prepared || isOverdue(member, nowMs));
     return new Assessment(
         prepared ? 100 : (int) Math.min(99, percents / Math.max(1, heard.size())),
         member.isPreparing() ? Time.MAX_TIME : sinceMs,

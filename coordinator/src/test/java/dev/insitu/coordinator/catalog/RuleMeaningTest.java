@@ -81,6 +81,39 @@ class RuleMeaningTest {
     assertThat(put(rule(26, "a > 8").replace("DAYS", "HOURS"))).isEqualTo(nowMs);
   }
 
+  /** An edit that raises the SETTLE, or adds FROM NOW, moves the rule to another lane. */
+  @ParameterizedTest
+  @CsvSource({"V14, true, false", "V14, false, false", "V13, true, true", "V13, false, true"})
+  void soItDoesIfItMovesMeanwhile(FeatureLevel level, boolean settles, boolean keeps) {
+    found(level, settles ? rule(1, "a > 8") : rule(1, "a > 8").replace("FROM NOW", ""));
+    nowMs += 30 * DAY_MS;
+    String clause = settles ? " SETTLE 10 MINUTES" : "";
+    assertThat(put(rule(25, "a > 8").replace("DAYS", "HOURS") + clause)).isNegative();
+
+    assertThat(put(rule(26, "a > 8").replace("DAYS", "HOURS") + clause) < 0).isEqualTo(keeps);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "V14, true, 7, true",
+    "V14, false, 7, true",
+    "V14, true, 8, false",
+    "V14, false, 8, false",
+    "V13, true, 7, false",
+    "V13, false, 7, false"
+  })
+  void aShorterWindowInAnotherLaneCanBeTakenBackToo(
+      FeatureLevel level, boolean settles, int days, boolean keeps) {
+    found(level, settles ? rule(7, "a > 8") : rule(7, "a > 8").replace("FROM NOW", ""));
+    nowMs += 30 * DAY_MS;
+    assertThat(put(rule(1, "a > 8") + (settles ? " SETTLE 10 MINUTES" : ""))).isNegative();
+
+    assertThat(put(rule(days, "a > 8")) < 0).isEqualTo(keeps);
+    assertThat(log.catalog().lanes())
+        .filteredOn(lane -> lane.members().stream().anyMatch(it -> it.version() == 2))
+        .allMatch(lane -> lane.members().size() == 1);
+  }
+
   @Test
   void aShadowTakesItsRulesInstantWhateverShadowCameBefore() {
     found(FeatureLevel.V12);

@@ -3,8 +3,10 @@ package dev.insitu.lab.promises.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.insitu.coordinator.catalog.NamedRule;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.catalog.RuleStatus.State;
+import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;
@@ -15,6 +17,8 @@ import dev.insitu.rules.Script;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A rule is put whose window is longer than that of any rule before it. */
 class LongerWindowTest {
@@ -53,6 +57,25 @@ class LongerWindowTest {
 
     submit(new Command.DeleteRule("long", nowMs()));
     assertThat(stage.world.sites.get("s0").get(0).site().catalog().wantedWindowMs()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1800, LIVE", "1801, REFUSED"})
+  void aLongerSettleNeedsNoWordOfACutOffSiteUnlessTheWindowGrowsToo(int minutes, State state) {
+    submit(new Command.PutRule(RULE.formatted(1800).replace(";", " SETTLE 10 SECONDS;"), nowMs()));
+    stage.call("s1", 1, 0.9);
+    stage.cut("s1");
+    stage.pass(3_000);
+
+    submit(
+        new Command.PutRule(RULE.formatted(minutes).replace(";", " SETTLE 10 MINUTES;"), nowMs()));
+    stage.pass(MINUTE_MS);
+
+    NamedRule rule = stage.active().coordinator().alertLog().ruleSet().rule("long");
+    assertThat(rule.refusal() != null).isEqualTo(state == State.REFUSED);
+    assertThat(rule.current())
+        .extracting(RuleVersion::version)
+        .isEqualTo(state == State.LIVE ? 2 : 1);
   }
 
   @Test
