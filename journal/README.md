@@ -271,6 +271,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Short outages gave needless gaps in a long run](gaps-in-a-long-run.md)
 - [Takeovers moved cluster time ahead](time-crept-ahead.md)
 - [A site's members opened their lanes in different orders](order-of-lanes.md)
+- [A returned site got a gap every five minutes while a rule lagged](debt-behind-a-lagging-rule.md)
+- [A revision counted events as they were before a list's first filling](revision-after-a-first-filling.md)
+- [Edits that moved a long rule to another lane](edits-that-change-a-lane.md)
 - [Coordinators went on signing with a retired key](retired-key-goes-on-signing.md)
 - [A put of the text that a rule had was undone by an older change](put-of-the-same-text-is-undone.md)
 - [Revoking a user with many tokens took over 5 s](revoking-many-tokens.md)

@@ -2,9 +2,6 @@ package dev.insitu.coordinator.backup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Set;
-import dev.insitu.testing.KnownBug;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.TestLog;
@@ -19,11 +16,14 @@ import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore puts no version in force that a user's later change, or a refusal, has ruled out. */
 class RestoredRulesTest {
