@@ -10,4 +10,8 @@
 
 **Test.** `RevisionAfterAFillingTest`.
 
-**Cost.** The log dates a list's versions only back to the one before its last upload. So such a revision also waits if the list was changed and then uploaded since the alert.
+## What is left
+
+The log dates a list's versions only back to the one before its last upload. So a first filling is overlooked if a further change and then an upload follow it before the revision. The test has that as an expected failure.
+
+We first ignored the logged events in that doubt too. A tester showed that two uploads of a list that was filled long ago then cancelled a revision which needed a removed site's events. The mend would be to store the date of the filling.

@@ -148,12 +148,13 @@ public final class ListRows {
         .map(row -> Protos.parse(ListVersion.parser(), row));
   }
 
-  /** Whether it has been filled since this instant, or may have been for all that its rows tell. */
-  public boolean mayBeFirstFilledAfter(long atMs) {
+  /** Whether its first filling came after this instant, as far as the rows still date that. */
+  public boolean wasFirstFilledAfter(long atMs) {
     ListHead head = head();
     ListVersion then = versionAt(head, atMs);
-    long madeMs = then.getNumber() == 1 ? then.getChangedMs() : editedMs(then);
-    return head.getVersion().getNumber() > 0 && (then.getNumber() == 0 || madeMs > atMs);
+    return then.getNumber() == 0
+        ? head.getVersion().getNumber() > 0
+        : then.getNumber() == 1 && then.getChangedMs() > atMs;
   }
 
   byte[] piece(long run, int number) {

@@ -80,7 +80,7 @@ public final class LoggedWindow {
   private boolean holds(CountedEvents.Whole whole) {
     long sinceMs = whole.window().asOfMs() - FILLING_MS;
     return rule.lists().stream()
-        .noneMatch(list -> log.lists().rows(list).mayBeFirstFilledAfter(sinceMs));
+        .noneMatch(list -> log.lists().rows(list).wasFirstFilledAfter(sinceMs));
   }
 
   private static boolean hasEventOf(CountedEvents.Whole whole, SiteId site) {

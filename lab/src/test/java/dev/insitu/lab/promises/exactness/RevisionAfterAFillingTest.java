@@ -10,11 +10,14 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alert leaves out s2, which returns while s1 is away. The list bears on an event of s1. */
 class RevisionAfterAFillingTest {
@@ -34,6 +37,25 @@ class RevisionAfterAFillingTest {
         "(shop = 'web' OR shop IN LIST shops), 0.5375, true"
       })
   void theRevisionGoesByTheFilledList(String where, double probability, boolean isFilledFirst) {
+    List<Command.Alert> records = play(where, isFilledFirst, isFilledFirst ? 2 : 0);
+
+    assertThat(records).hasSize(2);
+    assertThat(records.get(1).unheard()).isEmpty();
+    assertThat(records.get(1).probability()).isCloseTo(probability, within(1e-9));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The log dates a list's versions only back to the one before its last upload.",
+      withExceptions = KnownBug.class)
+  void soItDoesIfTwoUploadsFollowTheFilling() {
+    List<Command.Alert> records = play("shop NOT IN LIST shops", false, 2);
+
+    assertThat(records).hasSize(2);
+    KnownBug.breaks(() -> assertThat(records.get(1).probability()).isCloseTo(0.5, within(1e-9)));
+  }
+
+  private static List<Command.Alert> play(String where, boolean isFilledFirst, int uploads) {
     Stage stage = new Stage(RULES.formatted(where));
     if (isFilledFirst) {
       fill(stage);
@@ -52,16 +74,22 @@ class RevisionAfterAFillingTest {
     if (!isFilledFirst) {
       fill(stage);
     }
+    for (int upload = 0; upload < uploads; upload++) {
+      Set<String> entries = Set.of("kiosk", "other" + upload);
+      byte[] entry = ListUploads.entry("shops", 4 + 2L * upload, entries, stage.active().nowMs());
+      var unused = stage.world.alertLog.append(stage.active(), entry);
+      stage.pass(2_000);
+    }
+    stage.restartCoordinators();
+    stage.pass(10_000);
     stage.heal("s2");
     stage.pass(10_000);
-    // It waits for s1 only if the log's events were counted under the empty list.
-    assertThat(recordsOf(stage, endMs)).hasSize(isFilledFirst ? 2 : 1);
+    if (isFilledFirst) {
+      assertThat(recordsOf(stage, endMs)).as("a revision that waits for no site").hasSize(2);
+    }
     stage.heal("s1");
     stage.pass(10_000);
-
-    Command.Alert revision = recordsOf(stage, endMs).get(1);
-    assertThat(revision.unheard()).isEmpty();
-    assertThat(revision.probability()).isCloseTo(probability, within(1e-9));
+    return recordsOf(stage, endMs);
   }
 
   private static List<Command.Alert> recordsOf(Stage stage, long endMs) {
