@@ -37,6 +37,16 @@ final class SignInTour implements AutoCloseable {
   private static final Map<String, Object> IVA =
       Map.of("email", "iva@example.com", "groups", List.of("canteen", "fraud"));
 
+  /** No retry can begin between the renewal's end and the leaving. */
+  private static final String LEAVE_AFTER_A_RENEWAL =
+      """
+      import('/console/openid.js').then(async (openid) => {
+        sessionStorage.setItem('renew-at', 0);
+        await openid.resume();
+        dispatchEvent(new Event('pagehide'));
+        return sessionStorage.getItem('refresh') !== null;
+      })""";
+
   private final MockOAuth2Server provider = new MockOAuth2Server(new OAuth2Config(true));
 
   SignInTour() {
@@ -171,6 +181,11 @@ final class SignInTour implements AutoCloseable {
               page.evaluate(
                   "import('/console/api.js').then(api => api.get('v1/me')).then(me => me.user)"))
           .isEqualTo("iva@example.com");
+
+      page.route("**/token", Route::abort);
+      assertThat(page.evaluate(LEAVE_AFTER_A_RENEWAL))
+          .as("the next page gets the refresh token")
+          .isEqualTo(true);
     }
   }
 

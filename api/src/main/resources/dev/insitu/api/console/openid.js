@@ -8,7 +8,7 @@ const back = location.origin + location.pathname;
 
 /**
  * A refresh token may be good only once. So just one page has it, and puts it into the tab's storage only as it goes:
- * a copy of the tab gets none. Neither does the next page if the provider may have used it up.
+ * a copy of the tab gets none. Neither does the next page while a renewal is under way.
  */
 let refresh = takeRefresh();
 let mayBeUsedUp = false;
@@ -122,8 +122,10 @@ function renewIn(ms) {
 async function renew() {
   if (!refresh) return;
   await redeem({ grant_type: "refresh_token", refresh_token: refresh }).catch((problem) => {
-    if ("status" in problem) renewIn(RETRY_MS);
-    else stopRenewing();
+    if (!("status" in problem)) return stopRenewing();
+    // The next try sends the same token, whether this page makes it or the one after a reload.
+    mayBeUsedUp = false;
+    renewIn(RETRY_MS);
   });
 }
 
