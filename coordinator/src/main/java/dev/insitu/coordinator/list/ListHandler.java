@@ -160,6 +160,11 @@ public final class ListHandler implements StateHandler {
         .toList();
   }
 
+  /** The expiries of a lost list are logged before its entries, and make no whole version. */
+  boolean isBeingTakenBack(ListHead head) {
+    return head.getUpload() != 0 && !holdersOfLostChanges(head).isEmpty();
+  }
+
   public boolean hasRoomFor(String list) {
     return heads.get(list) != null || heads.values().size() < MOST_LISTS;
   }
@@ -241,14 +246,15 @@ public final class ListHandler implements StateHandler {
     if (commit.hasDifference()) {
       next.setDifference(commit.getDifference().toBuilder().setDifference(true).setFloor(floor));
     }
-    // A recovery logs its own expiries before its commit.
-    boolean dropsRestored = level().allows(FeatureLevel.V14) && !commit.getLacksReasons();
+    boolean dropsRestored = level().allows(FeatureLevel.V14);
     rows.scanFeed(
         floor.getNumber(),
         edit -> {
           boolean uploaded = rows.isIn(commit.getBase(), edit.getTextBytes().toByteArray());
+          // A recovery logs its own entries' expiries before its commit.
+          boolean isOwn = uploaded && commit.getLacksReasons();
           // Those that give way stay edits, since the upload's difference may lack their entries.
-          if (dropsRestored && rows.isRestored(edit)) {
+          if (dropsRestored && !isOwn && rows.isRestored(edit)) {
             write(
                 batch,
                 rows,
@@ -312,6 +318,7 @@ public final class ListHandler implements StateHandler {
         || (edit.hasOnlyDuring() && edit.getOnlyDuring() != head.getUpload())
         || (edit.hasOnlyOver()
             && old.filter(it -> it.getVersion().getNumber() == edit.getOnlyOver()).isEmpty())
+        || (edit.hasOnlyOver() && level().allows(FeatureLevel.V14) && isBeingTakenBack(head))
         || !hasRoomFor(head.getName())
         || (old.isEmpty() && head.getSize() >= MOST_ENTRIES)) {
       return;

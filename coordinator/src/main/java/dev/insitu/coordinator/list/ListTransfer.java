@@ -96,7 +96,7 @@ final class ListTransfer {
     ListHead head = rows.head();
     if (head.getVersion().equals(held())
         || head.getVersion().getNumber() == 0
-        || isBeingTakenBack(head)) {
+        || lists.isBeingTakenBack(head)) {
       return null;
     }
     try {
@@ -116,11 +116,6 @@ final class ListTransfer {
     } catch (ListRows.Replaced meanwhile) {
       return null;
     }
-  }
-
-  /** The expiries of a lost list are logged before its entries, and make no whole version. */
-  private boolean isBeingTakenBack(ListHead head) {
-    return head.getUpload() != 0 && !lists.holdersOfLostChanges(head).isEmpty();
   }
 
   private void giveUp() {

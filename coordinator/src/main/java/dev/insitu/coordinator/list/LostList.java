@@ -49,6 +49,13 @@ public record LostList(
                     rows.versionAt(head, editedMs(held.getKey()))));
   }
 
+  /** The name of a list that has such a version. The log then has only a part of it. */
+  public static Optional<String> anyIn(AlertLogStateMachine state) {
+    return state.catalog().extras().getFilledListsList().stream()
+        .filter(list -> find(state, list).isPresent())
+        .findFirst();
+  }
+
   private static boolean isOnlyCopy(AlertLogStateMachine state, String list, ListVersion held) {
     long copies =
         state.siteList().names().stream()
@@ -59,14 +66,17 @@ public record LostList(
 
   /**
    * The edit that gives one of its entries the sites' expiry, and the reason that the log still
-   * has. An upload would drop both. There is none for an entry that has been edited since the loss.
+   * has. An upload would drop both. There is none for an entry that a user has edited since the
+   * loss.
    */
   public Optional<ListEntry> annotated(ListRows rows, Change entry, ListPage page) {
     ListEntry own = head.getVersion().getNumber() == 0 ? null : rows.editRow(entry.entry());
     ListEntry.Builder edit = ListEntry.newBuilder().setText(entry.text()).setPresent(true);
+    boolean isOnTop = false;
     if (own != null && ListRows.counts(head, own)) {
       long editedIn = own.getExpiryOf() > 0 ? own.getExpiryOf() : own.getVersion().getNumber();
-      if (editedIn > floor.getNumber()) {
+      isOnTop = editedIn > floor.getNumber();
+      if (isOnTop && !rows.isRestored(own)) {
         return Optional.empty();
       }
       edit.setReason(own.getReason());
@@ -82,6 +92,8 @@ public record LostList(
     if (page.containsExpiries(entry.text())) {
       edit.setExpiresMs(page.getExpiriesOrThrow(entry.text()));
     }
-    return Optional.of(edit.build()).filter(ListRows::isAnnotated);
+    return isOnTop || ListRows.isAnnotated(edit.build())
+        ? Optional.of(edit.build())
+        : Optional.empty();
   }
 }

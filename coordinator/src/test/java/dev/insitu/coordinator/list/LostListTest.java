@@ -20,6 +20,7 @@ import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.CommitListUpload;
+import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.ListComparison;
 import dev.insitu.protocol.proto.ListEdits;
@@ -35,9 +36,11 @@ import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Script;
 import dev.insitu.testing.KnownBug;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -105,6 +108,66 @@ class LostListTest {
     assertThat(lost().annotated(rows, Change.of("new", true), page))
         .contains(entry("new").setExpiresMs(8_000).build());
     assertThat(lost().annotated(rows, Change.of("late", true), page)).isEmpty();
+  }
+
+  @Test
+  void aRestoreThatOverlapsARecoveryLeavesNothingOfItsOlderList() {
+    upload(2, List.of("early", "late", "removed"), commit -> commit.setEditedMs(2_000));
+    hold("s0", LOST);
+    hold("s1", LOST);
+    LostList lost = lost();
+    assertThat(LostList.anyIn(log)).contains("hot");
+    restoreExpiry("early");
+    restoreExpiry("removed");
+
+    upload(
+        4,
+        List.of("early", "late"),
+        commit -> {
+          for (String text : List.of("early", "late")) {
+            lost.annotated(
+                    log.lists().rows("hot"), Change.of(text, true), ListPage.getDefaultInstance())
+                .ifPresent(
+                    it -> apply(ListCommands.edit(restoring(it.toBuilder()).setOnlyDuring(4))));
+          }
+          restoreExpiry("late");
+          commit.setLacksReasons(true).setEditedMs(LOST.getChangedMs());
+        });
+
+    ListRows rows = log.lists().rows("hot");
+    assertThat(rows.page(rows.head(), "", 9))
+        .map(it -> it.toBuilder().clearVersion().build())
+        .containsExactly(entry("early").build(), entry("late").build());
+    assertThat(rows.head().getSize()).isEqualTo(2);
+    assertThat(LostList.anyIn(log)).isEmpty();
+  }
+
+  private void restoreExpiry(String text) {
+    long uploadedIn = log.lists().head("hot").getBaseVersion().getNumber();
+    apply(ListCommands.edit(restoring(entry(text).setExpiresMs(9_000)).setOnlyOver(uploadedIn)));
+  }
+
+  private static EditList.Builder restoring(ListEntry.Builder entry) {
+    return EditList.newBuilder().setList("hot").setEntry(entry).setAtMs(2_000).setRestores(true);
+  }
+
+  /** The edits since the last upload stay on top of it. */
+  private void upload(long id, List<String> texts, Consumer<CommitListUpload.Builder> meanwhile) {
+    apply(
+        ListCommands.begin(
+            BeginListUpload.newBuilder()
+                .setList("hot")
+                .setUpload(id)
+                .setFloor(log.lists().head("hot").getBaseVersion())));
+    Iterator<Change> entries = texts.stream().map(text -> Change.of(text, true)).iterator();
+    apply(ListCommands.stage("hot", id, 0, ChangeWriter.piece(entries, ChangeWriter.PIECE_BYTES)));
+    CommitListUpload.Builder commit =
+        CommitListUpload.newBuilder()
+            .setList("hot")
+            .setBase(ListRun.newBuilder().setId(id).setPieces(1).setChanges(texts.size()))
+            .setAtMs(2_001);
+    meanwhile.accept(commit);
+    apply(ListCommands.commit(commit));
   }
 
   @Test

@@ -9,6 +9,7 @@ import dev.insitu.api.routes.BackupsApi;
 import dev.insitu.api.routes.SideThreads;
 import dev.insitu.coordinator.backup.BackupPieces;
 import dev.insitu.coordinator.backup.RestorePlanner;
+import dev.insitu.coordinator.list.LostList;
 import dev.insitu.host.Build;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.clock.Time;
@@ -26,6 +27,7 @@ import dev.insitu.server.runtime.NodeRuntime;
 import java.time.Instant;
 import java.util.Map;
 import java.util.NoSuchElementException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
@@ -64,11 +66,23 @@ public final class BackupService implements BackupsApi {
   @Override
   public CompletableFuture<Supplier<CompletableFuture<byte[]>>> backUp(Caller by) {
     return whenReady(FeatureLevel.OLDEST, "backups")
+        .thenRun(this::requireWholeLists)
         .thenCompose(ready -> audit.note(new Act(by, Act.Kind.CLUSTER, "", "backup", "")))
         // The leader can confirm that record before this node has applied it.
         .thenCompose(noted -> runtime.askUpToDate(log.state()::catalog))
+        .thenRun(this::requireWholeLists)
         .thenCompose(applied -> log.freeze())
         .thenApply(Download::new);
+  }
+
+  /** A backup with a part of a list would take the place of one that has all of it. */
+  private void requireWholeLists() {
+    Optional<String> lost = LostList.anyIn(log.state());
+    if (lost.isPresent()) {
+      throw Problem.unavailable(
+          "the coordinators' log has lost changes of the list %s, and is taking them back from the sites; if those are gone, put the list again"
+              .formatted(lost.get()));
+    }
   }
 
   @Override
