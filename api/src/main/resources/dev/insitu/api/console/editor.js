@@ -270,7 +270,8 @@ function onSaved(opened, target, text, tags) {
 }
 
 function save() {
-  const [opened, target, text] = [name, checked.rule, editor.value];
+  // The editor shows a text's CRLF as LF, so an untouched draft would differ from what was saved.
+  const [opened, target, text] = [name, checked.rule, draft.text];
   change({ method: "PUT", subject: pathOf(target), target, text, force: "Replace it with my text", onDone({ version, etag }) {
     onSaved(opened, target, text, { base: text, etag });
     return `Version ${version} is saved.`;
@@ -299,7 +300,7 @@ function putInForce(how, { version, text }, tags) {
 }
 
 function runAsShadow() {
-  const [opened, target, text] = [name, checked.rule, editor.value];
+  const [opened, target, text] = [name, checked.rule, draft.text];
   change({ method: "PUT", subject: shadowPath(target), target, text, force: "Replace it with my text", onDone({ version, etag }) {
     onSaved(opened, target, text, { shadowTag: etag });
     return `Shadow version ${version} is saved.`;
