@@ -7,8 +7,6 @@ A tester (a model) suspected it from the code.
 **Fix.** From level 13 a restored case takes its figures from the alerts that it gets, and one that gives up alerts takes them from those that are left.
 It reads those only until they account for its old figures.
 
-**What is left.** If a version's number has had several texts, a case's row does not tell which raised its alert. That alert keeps the severity of the case that it left, which may be too high.
-The alert itself shows the right one. Reading it from there would change how a logged command is applied, and so takes a new feature level.
-`RestoredHistoriesTest.aCaseHasTheSeverityOfItsAlertsThoughAVersionsNumberHasHadSeveralTexts` is expected to fail.
+If a version's number has had several texts, a case's row does not tell which raised its alert. From level 14 the merge reads that from the alert's record. An alert whose record has expired keeps the severity of the case that it left.
 
 **Test.** `RestoredHistoriesTest` checks the figures after every restore.

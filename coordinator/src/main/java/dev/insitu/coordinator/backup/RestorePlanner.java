@@ -308,7 +308,8 @@ public final class RestorePlanner {
   }
 
   private boolean holds(SavedCase part) {
-    return !new CaseMerge(state.cases().rows(), state.ruleSet(), part).changesAnything();
+    return !new CaseMerge(state.cases().rows(), state.records(), state.ruleSet(), part)
+        .changesAnything();
   }
 
   private void plan(AuditRecord record) {

@@ -1,9 +1,11 @@
 package dev.insitu.coordinator.cases;
 
+import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -37,6 +39,7 @@ final class CaseDraft {
   final Case.Builder head;
 
   private final CaseRows rows;
+  private final RecordLog records;
   private final RuleSet rules;
   private final @Nullable Case stored;
   private final Map<Match, CaseAlert> added = new LinkedHashMap<>();
@@ -46,20 +49,23 @@ final class CaseDraft {
 
   private boolean hasGivenUpAlerts;
 
-  private CaseDraft(CaseRows rows, RuleSet rules, @Nullable Case stored, Case.Builder head) {
+  private CaseDraft(
+      CaseRows rows, RecordLog records, RuleSet rules, @Nullable Case stored, Case.Builder head) {
     this.rows = rows;
+    this.records = records;
     this.rules = rules;
     this.stored = stored;
     this.head = head;
   }
 
-  static CaseDraft ofStored(CaseRows rows, RuleSet rules, Case stored) {
-    return new CaseDraft(rows, rules, stored, stored.toBuilder());
+  static CaseDraft ofStored(CaseRows rows, RecordLog records, RuleSet rules, Case stored) {
+    return new CaseDraft(rows, records, rules, stored, stored.toBuilder());
   }
 
   /** A case that has neither alerts nor edits yet. */
-  static CaseDraft ofNew(CaseRows rows, RuleSet rules, Case.Builder head) {
-    CaseDraft draft = new CaseDraft(rows, rules, null, head.clearRules().clearLastOffset());
+  static CaseDraft ofNew(CaseRows rows, RecordLog records, RuleSet rules, Case.Builder head) {
+    CaseDraft draft =
+        new CaseDraft(rows, records, rules, null, head.clearRules().clearLastOffset());
     if (draft.isOfLevel13()) {
       head.clearProbability().clearSeverity().clearLastEndMs();
     }
@@ -131,11 +137,20 @@ final class CaseDraft {
     head.setSeverity(Math.max(head.getSeverity(), severityOf(alert, severity)));
   }
 
-  /** A case's row does not tell which of several texts under one number has raised its alert. */
+  /** Only its record tells which of several texts under one number has raised an alert. */
   private int severityOf(CaseAlert alert, int most) {
     RuleHistory history = rules.history();
-    if (!isOfLevel13() || history.restored().hasNamesakes(alert.getRule(), alert.getVersion())) {
+    if (!isOfLevel13()) {
       return most;
+    } else if (history.restored().hasNamesakes(alert.getRule(), alert.getVersion())) {
+      return rules.catalog().level().allows(FeatureLevel.V14)
+              && alert.hasOffset()
+              && records.find(alert.getOffset()).orElse(null) instanceof Command.Alert record
+          ? history
+              .severityOf(record, records.isRestored(alert.getOffset()))
+              .map(Severity::rank)
+              .orElse(0)
+          : most;
     }
     return Math.min(
         most,

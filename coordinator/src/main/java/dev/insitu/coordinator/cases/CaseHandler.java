@@ -127,7 +127,7 @@ public final class CaseHandler implements StateHandler {
 
   public void restore(Batch batch, SavedCase saved) {
     if (catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)) {
-      new CaseMerge(rows, catalog.ruleSet(), saved).write(batch, writer);
+      new CaseMerge(rows, records, catalog.ruleSet(), saved).write(batch, writer);
     } else {
       new Level10CaseMerge(rows, writer, batch, saved).write();
     }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.cases;
 
+import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.protocol.proto.Case;
@@ -28,13 +29,15 @@ import java.util.stream.Stream;
  */
 public final class CaseMerge {
   private final CaseRows rows;
+  private final RecordLog records;
   private final RuleSet rules;
   private final SavedCase saved;
   private final List<CaseDraft> ofKey = new ArrayList<>();
   private final CaseDraft merged;
 
   /** Works out the changes, and writes nothing. */
-  public CaseMerge(CaseRows rows, RuleSet rules, SavedCase saved) {
+  public CaseMerge(CaseRows rows, RecordLog records, RuleSet rules, SavedCase saved) {
+    this.records = records;
     this.rules = rules;
     this.rows = rows;
     this.saved = saved;
@@ -44,7 +47,7 @@ public final class CaseMerge {
             withId.filter(one -> CaseRows.isSame(one, head)).stream(),
             rows.casesOf(head.getKey()).stream())
         .distinct()
-        .forEach(one -> ofKey.add(CaseDraft.ofStored(rows, rules, one)));
+        .forEach(one -> ofKey.add(CaseDraft.ofStored(rows, records, rules, one)));
     merged =
         openedAt(head.getOpenedMs())
             .orElseGet(
@@ -152,7 +155,7 @@ public final class CaseMerge {
   }
 
   private CaseDraft create(Case.Builder head) {
-    CaseDraft draft = CaseDraft.ofNew(rows, rules, head);
+    CaseDraft draft = CaseDraft.ofNew(rows, records, rules, head);
     ofKey.add(draft);
     return draft;
   }

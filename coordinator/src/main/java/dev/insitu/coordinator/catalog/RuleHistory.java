@@ -10,6 +10,7 @@ import dev.insitu.coordinator.log.Rows;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeSetMember;
 import dev.insitu.protocol.proto.RuleStamp;
 import dev.insitu.protocol.proto.SavedRule;
@@ -152,6 +153,15 @@ public final class RuleHistory {
         ? rule.severity()
         : Optional.ofNullable(get(severityRow(name, version)))
             .flatMap(row -> Severity.named(new String(row, UTF_8)));
+  }
+
+  /** That of the text which raised it. A restored alert's may be a namesake. */
+  public Optional<Severity> severityOf(Command.Alert alert, boolean isRestored) {
+    return Optional.of(alert)
+        .filter(it -> isRestored)
+        .flatMap(restored()::namesakeOf)
+        .map(it -> Severity.named(it.getSeverity()))
+        .orElseGet(() -> severityOf(alert.rule(), alert.version()));
   }
 
   void noteTenure(String name, int version, long fromMs, long untilMs) {

@@ -213,15 +213,17 @@ public final class AlertLogStateMachine {
 
   /** That of the same version. */
   public Optional<Severity> severityOf(long offset, Command.Alert alert) {
-    return namesakeOf(offset, alert)
-        .map(it -> Severity.named(it.getSeverity()))
-        .orElseGet(() -> ruleSet().history().severityOf(alert.rule(), alert.version()));
+    return ruleSet().history().severityOf(alert, isRestored(offset, alert));
   }
 
   private Optional<Namesake> namesakeOf(long offset, Command.Alert alert) {
-    return records.of(Shadow.isShadow(alert.rule())).isRestored(offset)
+    return isRestored(offset, alert)
         ? ruleSet().history().restored().namesakeOf(alert)
         : Optional.empty();
+  }
+
+  private boolean isRestored(long offset, Command.Alert alert) {
+    return records.of(Shadow.isShadow(alert.rule())).isRestored(offset);
   }
 
   public RestoreTurn restoreTurn() {

@@ -28,6 +28,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Value;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -37,6 +38,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Takes backups of one log, and merges them into others. */
 class RestorePlannerTest {
@@ -247,6 +249,26 @@ class RestorePlannerTest {
 
     assertThat(TestBackups.restore(other, backup, laterMs))
         .containsOnlyKeys(RestorePlanner.Outcome.PRESENT);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A backup's case that brings no alert and no edit is left out.",
+      withExceptions = KnownBug.class)
+  void anUntouchedCaseGetsItsIdBackThoughItsAlertWasRaisedAgain() {
+    InMemoryStore lost = new InMemoryStore();
+    new TestLog(lost).apply(alert("each", "ana", 5));
+    other.apply(
+        new Command.Restored(1, NOW_MS),
+        new Command.Alert(
+            false, "each", 1, "calls", "ana", 5, 1, NOW_MS, NOW_MS, List.of(), List.of()));
+    assertThat(other.state.cases().rows().find(1)).isEmpty();
+
+    restore(other, backUp(lost));
+
+    List<Case> cases = other.state.cases().rows().from(0, 9);
+    assertThat(cases).map(CaseRows::alertCount).containsExactly(1L);
+    KnownBug.breaks(() -> assertThat(cases).map(Case::getId).containsExactly(1L));
   }
 
   @Test

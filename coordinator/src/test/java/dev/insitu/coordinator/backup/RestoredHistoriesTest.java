@@ -7,7 +7,6 @@ import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.backup.RestorePlanner.Outcome;
 import dev.insitu.coordinator.cases.CaseRows;
-import dev.insitu.coordinator.catalog.RuleHistory;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.TestLog;
@@ -37,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
@@ -52,24 +52,15 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RestoredHistoriesTest {
   @Property(tries = 600, shrinking = ShrinkingMode.OFF)
   void aRestoreAddsAllThatItsBackupHeldAndLosesNothing(@ForAll long seed) {
-    new History(new SplittableRandom(seed)).play();
+    new History(new SplittableRandom(seed), Runnable::run).play();
   }
 
   @Test
   @ExpectedToFail(
-      value = "A case's row does not tell which of a number's texts has raised its alert.",
+      value = "A case that was joined with another is not known by its opening any more.",
       withExceptions = KnownBug.class)
-  void aCaseHasTheSeverityOfItsAlertsThoughAVersionsNumberHasHadSeveralTexts() {
-    List<Long> seedsWithTooHighOne = new ArrayList<>();
-    for (long seed = 0; seed < 200; seed++) {
-      History history = new History(new SplittableRandom(seed));
-      history.play();
-      if (history.hadTooHighSeverity) {
-        seedsWithTooHighOne.add(seed);
-      }
-    }
-
-    KnownBug.breaks(() -> assertThat(seedsWithTooHighOne).isEmpty());
+  void aRepeatAddsNothingAfterTwoBackupsThatDisagreeOnACase() {
+    new History(new SplittableRandom(-102_493), KnownBug::breaks).play();
   }
 
   private record Backup(List<BackupPiece> pieces, List<Shown> records, List<Long> calls) {}
@@ -83,6 +74,7 @@ class RestoredHistoriesTest {
 
   private static final class History {
     private final SplittableRandom random;
+    private final Consumer<Runnable> checkOfRepeats;
     private final List<Command.Alert> raised = new ArrayList<>();
     private final Map<Long, Shown> asRaised = new HashMap<>();
     private final Set<Long> revised = new HashSet<>();
@@ -100,9 +92,9 @@ class RestoredHistoriesTest {
     private InMemoryStore store = new InMemoryStore();
     private TestLog log = new TestLog(store);
     private long nowMs = 1_000_000;
-    private boolean hadTooHighSeverity;
 
-    History(SplittableRandom random) {
+    History(SplittableRandom random, Consumer<Runnable> checkOfRepeats) {
+      this.checkOfRepeats = checkOfRepeats;
       this.random = random;
     }
 
@@ -292,8 +284,9 @@ class RestoredHistoriesTest {
 
       List<BackupPiece> once = TestBackups.backUp(store, nowMs);
       for (Backup backup : chosen) {
-        assertThat(TestBackups.restore(log, backup.pieces(), nowMs).keySet())
-            .isSubsetOf(Outcome.PRESENT, Outcome.CLASHING);
+        Set<Outcome> outcomes = TestBackups.restore(log, backup.pieces(), nowMs).keySet();
+        checkOfRepeats.accept(
+            () -> assertThat(outcomes).isSubsetOf(Outcome.PRESENT, Outcome.CLASHING));
       }
       assertThat(TestBackups.backUp(store, nowMs)).isEqualTo(once);
     }
@@ -346,7 +339,6 @@ class RestoredHistoriesTest {
           .isEqualTo(alerts.stream().mapToDouble(CaseAlert::getProbability).max().orElse(0));
       assertThat(one.getLastEndMs())
           .isEqualTo(alerts.stream().mapToLong(CaseAlert::getEndMs).max().orElse(0));
-      RuleHistory history = log.state.ruleSet().history();
       int severity =
           alerts.stream()
               .mapToInt(
@@ -357,12 +349,7 @@ class RestoredHistoriesTest {
                           .orElse(0))
               .max()
               .orElse(0);
-      if (alerts.stream()
-          .noneMatch(it -> history.restored().hasNamesakes(it.getRule(), it.getVersion()))) {
-        assertThat(one.getSeverity()).isEqualTo(severity);
-      }
-      assertThat(one.getSeverity()).isGreaterThanOrEqualTo(severity);
-      hadTooHighSeverity |= one.getSeverity() > severity;
+      assertThat(one.getSeverity()).isEqualTo(severity);
     }
 
     /** By the end of each alert in a closed case, when that case was closed. */
