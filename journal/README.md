@@ -339,6 +339,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A restore skipped a list that nobody had changed](restore-skips-an-unchanged-list.md)
 - [An older verdict took the alert of a later one](restore-stripped-a-later-verdict.md)
 - [A restored alert was never revised](restored-alert-was-never-revised.md)
+- [A reload after a failed renewal ended a sign-in](reload-after-a-failed-renewal.md)
+- [Saving a rule with CRLF left a false draft](console-false-draft.md)
 - [An investigation gave false bounds under `SETTLE`](false-bounds-under-settle.md)
 - [A restored alert's rise was wrong](restored-alerts-rise.md)
 - [A second restore dropped alerts](second-restore-dropped-alerts.md)
@@ -347,6 +349,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Restored alerts had another version's severity](one-number-for-two-texts.md)
 - [`restore --overwrite` lost to a change that only a site had](overwrite-lost-to-a-sites-change.md)
 - [An upload kept what a restore or a recovery had brought back meanwhile](upload-kept-restored-entries.md)
+- [A backup could hold a part of a list](backup-of-a-part-of-a-list.md)
+- [A restore can miss a case's identity](identity-of-a-restored-case.md)
 - [Two restores at once lost alerts](two-restores-at-once.md)
 - [A restore undid edits of a list](restore-undid-list-edits.md)
 - [A restore gave a case's id to another key](restore-reused-a-case-id.md)
