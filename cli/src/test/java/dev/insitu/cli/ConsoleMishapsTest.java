@@ -4,7 +4,6 @@ import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertTha
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.microsoft.playwright.Dialog;
 import com.microsoft.playwright.Locator;
 import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
@@ -337,7 +336,6 @@ class ConsoleMishapsTest {
   void aRuleWithWindowsLineEndsLeavesNoDraftOnceItIsSaved() throws Exception {
     coordinator.change("PUT", "/v1/rules/crlf", rule("crlf", 1).replace(" HAVING", "\r\nHAVING"));
     open("rules?name=crlf");
-    page.onDialog(Dialog::accept);
     page.click("#save-rule");
 
     assertThat(page.locator("#rule-outcome")).containsText("Version 1 is saved");
