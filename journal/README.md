@@ -160,6 +160,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A deletion or an activation that was held up took effect in the past](change-that-was-held-up.md)
 - [An alert got no revision once one of its sites had been removed](revision-after-a-removal.md)
 - [A revision kept a certainty that rested on a removed site](certain-revision-after-a-removal.md)
+- [A revision's evidence can lack a step of its pattern](revision-that-lacks-a-step.md)
 - [An event that was known to be irrelevant held a window](event-sent-twice-held-a-window.md)
 - [Matches that had waited for all sites expired under another site's gap](gap-of-a-rule-that-waits.md)
 - [A site's gap for lost events stood in for later gaps](gap-under-a-loss.md)
