@@ -20,7 +20,7 @@ Such a rule is silent for one `WITHIN` after a loss or a removal, even if the si
 A log that starts empty has forgotten when a site left, so the same then follows its own loss.
 
 A lost event may have been dated up to a minute ahead, and so lie in a window that began after the loss. Such windows are judged, since otherwise each loss would cost a further minute of true alerts. The gap covers them, and after a removal their alerts name the site.
-The ordeal's senders do date events ahead, so its seeds 2000800010041 and 2000800010145 show this. In each alert that we traced there, the missing events were of that kind. The checker has no excuse for it.
+The ordeal's senders do date events ahead, so its seeds 2000800010041, 2000800010145 and 2000800020045 show this. In each alert that we traced there, the missing events were of that kind. The checker has no excuse for it.
 
 A list's first filling also has windows judged again. We left that: no event is missing, and the first version is defined to stand for earlier events.
 
