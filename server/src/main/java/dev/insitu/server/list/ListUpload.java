@@ -116,6 +116,15 @@ final class ListUpload {
     try (PieceFile base = new PieceFile(folder);
         PieceFile difference = new PieceFile(folder)) {
       String content = "put " + sort(file, folder, base) + " " + mayEmpty;
+      if (mayEmpty
+          && base.changes() == 0
+          && changedMs >= runtime.nowMs()
+          && mayBeFilledAtSites(state, list)) {
+        throw Problem.unavailable(
+            "the coordinators' log is new or restored, and no site has told it yet whether "
+                + list
+                + " has entries");
+      }
       Command begin =
           ListCommands.begin(
               BeginListUpload.newBuilder()
@@ -141,6 +150,12 @@ final class ListUpload {
         throw explain.apply(ChangeOutcome.CHANGE_UPLOAD_REPLACED);
       }
     }
+  }
+
+  /** Emptying a list that the log takes for unfilled makes no version, and so outdoes none. */
+  static boolean mayBeFilledAtSites(AlertLogStateMachine state, String list) {
+    return state.awaitsSiteSinceMs().isPresent()
+        && !state.catalog().extras().getFilledListsList().contains(list);
   }
 
   static long newId() {

@@ -1,5 +1,7 @@
 package dev.insitu.server.list;
 
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.SiteAnswered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.list.ListRows;
@@ -20,7 +22,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Which edits an upload replaces, if it has only a date and arrives after all of them. */
+/** What an upload replaces. It has only a date, and arrives after all edits. */
 class ListUploadTest {
   private static final long ASKED_MS = 10_000;
   private static final Topology TOPOLOGY =
@@ -53,6 +55,17 @@ class ListUploadTest {
     long replacedMs = lastReplacedMs();
 
     KnownBug.breaks(() -> assertThat(replacedMs).isEqualTo(ASKED_MS - 100));
+  }
+
+  @Test
+  void aListThatLooksUnfilledCanBeEmptiedOnlyOnceASiteHasAnswered() {
+    apply(new Command.Restored(log.appliedIndex(), 20_000));
+    assertThat(ListUpload.mayBeFilledAtSites(log, "hot")).isFalse();
+    assertThat(ListUpload.mayBeFilledAtSites(log, "other")).isTrue();
+
+    SiteAnswered answer = SiteAnswered.newBuilder().setSinceMs(20_000).build();
+    apply(new Command.Envelope(CommandBody.newBuilder().setSiteAnswered(answer).build()));
+    assertThat(ListUpload.mayBeFilledAtSites(log, "other")).isFalse();
   }
 
   private long lastReplacedMs() {
