@@ -1,7 +1,5 @@
 package dev.insitu.server.list;
 
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.SiteAnswered;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.list.ListRows;
@@ -13,8 +11,10 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.RequestStamp;
+import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.testing.KnownBug;
