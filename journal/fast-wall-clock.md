@@ -41,3 +41,6 @@ After an outage, events and records are kept longer by up to its length. Coordin
 Events that a wrong guess has dated keep their wrong times. A member that replays a trimmed log does not know how far ahead of their saving the expired events were dated. If most of the machines that start first in a whole cluster boot with fast clocks, that is exactly what a longer
 outage looks like, and the cluster must go on from there. It does not go back when the wall clocks are set right, since beats are closed and wall
 clocks are not trusted. A test in `WrongWallClocksTest` shows this, and is expected to fail.
+
+We tried believing wall clocks for at most 30 s beyond the proven time. That test then passed. But every real outage leaves cluster time behind for good, and `theVersionThatAnOverdueOneReplacesAnswersForAsLongAsItIsInForce` missed its alert.
+A cut-off site whose clocks were set still did not know the time. So we did not keep it.

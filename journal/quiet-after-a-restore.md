@@ -24,6 +24,9 @@ None. These were weighed by reasoning:
 | Read the first alert from what sites were told | Only sites with many events of the key are told that an alert stands. B in the case above is told nothing. |
 | Send every alert's key and end to other sites | That makes the sites further copies of the alert log, for as long as `QUIET` lasts. Any of them can be the one that is cut off. |
 
+We also tried holding only the alerts of rules with `QUIET`, for one such span after the loss and while a site is unheard. The expected failure then passed, with the rest of its class.
+But every new match of those rules then waits for the absent site, for as long as `QUIET` lasts, and expires after an hour. A repeat that follows a `gap` is the lesser harm, so we did not keep it.
+
 The restored log itself keeps `QUIET`, and the second alert follows the `gap` that tells readers of the loss. A rule with `WAIT FOR ALL SITES` holds its alerts until the site is back.
 
 ## Test

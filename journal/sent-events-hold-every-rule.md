@@ -39,4 +39,7 @@ Our first version also marked across lanes under `central`. That logged 4.4 mark
 Take two runs that differ only in that value. In one it is the key of a match at the other sites, and in the other it is not. The log and all living nodes are the same in both,
 and promise 2 demands the alert in the second. So it goes out in the first too, and is revised. Logging whole events would narrow this to the columns that were never sent.
 
+We tried pushing every event with all of its columns, and `SentEventHoldsItsWindowTest.soDoesOneThatWasSentWithoutTheRulesKey` then passed.
+We did not keep it, since columns that no rule reads would leave their site with every push. We did not measure the bytes.
+
 **A violation** has no values. It holds its own rule, and those whose text proves that they read all such events.

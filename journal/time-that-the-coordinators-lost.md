@@ -35,3 +35,5 @@ Two stolen members of each of two sites can now move the time of running coordin
 
 If fewer sites than that have kept the time, they go back after three seconds, and their alerts wait once, for as long as was lost.
 To believe one site always would let two stolen members move the time. `WrongWallClocksTest.oneSiteThatRanOnBringsBackTheTimeThatAllOthersLostInAFreeze` shows this, and is expected to fail.
+
+We tried believing one site. That test then passed, with the rest of its class. We did not keep it, since two stolen members could then expire every site's matches at any time. It also does nothing if all machines were frozen.
