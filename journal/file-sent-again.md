@@ -22,11 +22,12 @@ So a changed file is still doubled if it is sent from another machine.
 
 A file with another name and another first row is known if its first rows are nearly all the other's (`Kinship`). Even that is no proof, so the shared rows are set aside with that reason.
 We first took ten shared rows in one order for proof. A tester (a model) showed that two switches which share a flood have such runs, and one lost its calls. So a file that shares only a part of its rows with another still has them saved again: that is just what a flood gives.
+So does a file that joins several, for each but the first that is under half of its first 5,000 rows. To take any file that lies wholly within another for a part of it would drop the calls of a server that has seen only the flood.
 The reverse holds for two files that share their first row, or their path and ten rows. They are, byte for byte, what an edit of one file leaves, so their equal rows are saved once.
 
 ## Test
 
-`SendAgainTest`. Its `aFileWithAnotherNameThatHasOnlyOneOldRowIsSavedOnce`, `twoFilesWithOneFirstRowAreBothSavedWhole` and `twoFilesWithOnePathThatShareAFloodAreBothSavedWhole` are expected to fail.
+`SendAgainTest`. Its `aFileWithAnotherNameThatHasOnlyOneOldRowIsSavedOnce`, `filesThatWereSentAreNotSavedAgainWhenTheyAreJoined`, `twoFilesWithOneFirstRowAreBothSavedWhole` and `twoFilesWithOnePathThatShareAFloodAreBothSavedWhole` are expected to fail.
 
 ## Cost
 

@@ -28,4 +28,4 @@ One lock for all files would cover that, but then any long `send` would make eve
 
 ## Test
 
-`SendAndWatchTest` and `WatchPropertyTest`.
+`SendAndWatchTest`, `FolderLockTest` and `WatchPropertyTest`.

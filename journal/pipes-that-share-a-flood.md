@@ -14,7 +14,7 @@ Each pipe has a path of its own. So it is known by its first row, or by nearly a
 
 ## Cost
 
-A pipe with another first row and only a part of an earlier pipe's rows has those saved again.
+A pipe with another first row and only a part of an earlier pipe's rows has those saved again. So has one that joins several earlier pipes, for all but the first.
 
 ## Test
 

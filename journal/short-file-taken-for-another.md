@@ -14,7 +14,8 @@ A file is the same only if it has the same inode and the same time of creation, 
 
 ## Cost
 
-Such a file is also refused if it is a copy that kept its date, as from `gzip`. After an upgrade, a follower compares each file with its bookmark once.
+Such a file is also refused if it is a copy that kept its date, as from `gzip`. So is one that has grown and was renamed while no follower had it open, where Java can't tell when a file was created,
+and one that was renamed during the follower's upgrade from 0.6.0. After an upgrade, a follower compares each file with its bookmark once.
 
 ## Test
 

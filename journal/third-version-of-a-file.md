@@ -12,7 +12,9 @@ A sending logged only the rows that it added. A later version that was known by 
 
 When a sending finds rows in a confirmed batch of another path's log, it enters that batch in its own. The logs keep their format.
 A batch that was known only by its rows is entered without its addresses, so those rows remain possible repeats in later runs.
-A follower's batches are not entered, since it would take them for batches sent by hand, and drop a later equal row.
+So is one of which the file has only some rows, and such entries don't count when a later file is known by its path or has all its first rows found.
+A tester (a model) showed why: a path took on a whole batch for one row, and the next file there lost a flood. And a run that had stopped early seemed to know all of its file.
+A follower's batch is entered only if it was known by its rows alone, since that follower would take it for one sent by hand, and drop a later equal row.
 
 ## Cost
 
@@ -20,4 +22,4 @@ A follower's batches are not entered, since it would take them for batches sent 
 
 ## Test
 
-`SendAgainTest.aSeriesOfExportsWithTheirNewestRowsFirstIsSavedOnce`, `aFileThatWasRenamedIsKnownWholeByItsNewPath` and `rowsArePossibleRepeatsInEveryRunOfTheLaterFileAndInNoneOfTheFirst`.
+`SendAgainTest.aSeriesOfExportsWithTheirNewestRowsFirstIsSavedOnce`, `aFileThatWasRenamedIsKnownWholeByItsNewPath`, `aPathDoesNotTakeOnRowsThatWereOnlyInOneBatchWithItsOwn`, `aLaterExportIsSentAgainAfterItHasStopped` and `rowsArePossibleRepeatsInEveryRunOfTheLaterFileAndInNoneOfTheFirst`.

@@ -239,6 +239,26 @@ class SendAgainTest extends SendFixture {
   }
 
   @Test
+  void aPathDoesNotTakeOnRowsThatWereOnlyInOneBatchWithItsOwn() throws IOException {
+    site.send(append("a.csv", HEADER + rows(100, 200) + rows(0, 20)));
+    Path scratch = append("t.csv", HEADER + rows(100, 105));
+    site.send(scratch);
+    site.send(Files.writeString(scratch, HEADER + rows(200, 300) + rows(0, 20)));
+
+    assertThat(site.numbers()).hasSize(2 * 120);
+  }
+
+  @Test
+  void aLaterExportIsSentAgainAfterItHasStopped() throws IOException {
+    site.send(append("a.csv", HEADER + rows(0, 11_000)));
+    Path later = append("b.csv", HEADER + rows(10, 5_100) + "x,,5100\n");
+    site.send(later);
+    site.send(Files.writeString(later, HEADER + rows(10, 11_005)));
+
+    assertThat(site.numbers()).isEqualTo(upTo(11_005));
+  }
+
+  @Test
   void aFileThatWasRenamedIsKnownWholeByItsNewPath() throws IOException {
     site.send(append("a.csv", HEADER + rows(0, 50)));
     Path renamed = append("a.csv.1", HEADER + rows(0, 300));
@@ -325,5 +345,17 @@ class SendAgainTest extends SendFixture {
 
     assertThat(site.numbers()).containsAll(upTo(50));
     KnownBug.breaks(() -> assertThat(site.numbers()).hasSize(60));
+  }
+
+  @Test
+  @ExpectedToFail(value = "each is too small a part of it", withExceptions = KnownBug.class)
+  void filesThatWereSentAreNotSavedAgainWhenTheyAreJoined() throws IOException {
+    for (int first = 0; first < 60; first += 20) {
+      site.send(append(first + ".csv", HEADER + rows(first, first + 20)));
+    }
+    site.send(append("all.csv", HEADER + rows(0, 60)));
+
+    assertThat(site.numbers()).containsAll(upTo(60));
+    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
   }
 }

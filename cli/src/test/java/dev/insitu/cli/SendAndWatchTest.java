@@ -128,20 +128,6 @@ class SendAndWatchTest extends SendFixture {
   }
 
   @Test
-  void aCopyIsSentFromAnotherFolderWhileItsFollowerCatchesUp() throws Exception {
-    String text = HEADER + rows(0, 20_000);
-    Path copy = Files.writeString(folder.resolve("copy.csv"), text);
-    watch(NEVER_SECONDS);
-    awaitRound();
-    CompletableFuture<Run> byHand = CompletableFuture.supplyAsync(() -> site.send(copy));
-    TestCluster.await(() -> site.numbers().contains(0));
-    append("a.csv", text);
-    byHand.get();
-
-    assertSaved(20_000);
-  }
-
-  @Test
   @ExpectedToFail(value = "a pipe takes no turns", withExceptions = KnownBug.class)
   void aCopyIsPipedWhileItsFollowerCatchesUp() throws Exception {
     Path pipe = folder.resolve("pipe");
@@ -170,6 +156,20 @@ class SendAndWatchTest extends SendFixture {
   }
 
   @Test
+  void theLaterExportsOfASeriesThatWasFollowedAreSentByHand() throws Exception {
+    String text = rows(0, 100);
+    append("a.csv", HEADER + text);
+    watch(NEVER_SECONDS);
+    assertSaved(100);
+    for (int n = 100; n < 115; n += 5) {
+      text = rows(n, n + 5) + text;
+      site.send(Files.writeString(folder.resolve(n + ".csv"), HEADER + text));
+    }
+
+    assertSaved(115);
+  }
+
+  @Test
   void aFollowerNamesTheLastLineOfAFileThatWasSentByHand() throws Exception {
     site.send(append("a.csv", HEADER + rows(0, 3)));
     watch(NEVER_SECONDS);
@@ -179,14 +179,16 @@ class SendAndWatchTest extends SendFixture {
     assertThat(said).contains("a.csv, to line 4: 0 saved");
   }
 
-  @Test
-  void aFileIsSentByHandAgainAndAgainWhileItGrowsAndIsFollowed() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileIsSentByHandAgainAndAgainWhileItGrowsAndIsFollowed(boolean asCopy) throws Exception {
     Path file = append("a.csv", HEADER + rows(0, 1));
     watch(NEVER_SECONDS);
     assertSaved(1);
     for (int n = 1; n < 200; n += 20) {
       append("a.csv", rows(n, n + 10));
-      CompletableFuture<Run> byHand = CompletableFuture.supplyAsync(() -> site.send(file));
+      Path sent = asCopy ? Files.writeString(folder.resolve("copy"), HEADER + rows(0, n + 20)) : file;
+      CompletableFuture<Run> byHand = CompletableFuture.supplyAsync(() -> site.send(sent));
       for (int more = n + 10; more < n + 20; more++) {
         append("a.csv", rows(more, more + 1));
         Thread.sleep(10);

@@ -288,7 +288,9 @@ class WatchTest extends SendFixture {
   @ParameterizedTest
   @ValueSource(strings = {"date", "inode", "unfinished"})
   void soItIsWhateverElseItHasOfTheOther(String likeness) throws Exception {
-    assumeTimesOfCreation();
+    if (likeness.equals("inode")) {
+      assumeTimesOfCreation();
+    }
     FileTime date = FileTime.fromMillis(1_000);
     Path first = append("a.csv", likeness.equals("unfinished") ? "n\n0\n1" : "n\n0\n");
     Files.setLastModifiedTime(first, date);
@@ -296,7 +298,14 @@ class WatchTest extends SendFixture {
     assertSaved(1);
     stopWatching();
     if (likeness.equals("inode")) {
+      Object inode = keyOf(first);
       Files.delete(first);
+      for (int n = 0; n < 1_000 && !Files.exists(in.resolve("b.csv")); n++) {
+        Path empty = Files.createFile(in.resolve("empty" + n));
+        if (keyOf(empty).equals(inode)) {
+          Files.move(empty, in.resolve("b.csv"));
+        }
+      }
     }
     Path second = append("b.csv", "n\n0\n2\n");
     if (likeness.equals("date")) {
@@ -306,6 +315,10 @@ class WatchTest extends SendFixture {
 
     assertSaved(1);
     assertThat(rejects.resolve("b.csv.refused.txt")).content().contains("a.csv", "have no times");
+  }
+
+  private static Object keyOf(Path file) throws IOException {
+    return Files.readAttributes(file, BasicFileAttributes.class).fileKey();
   }
 
   /** Without them, Java gives the time of the last change, or 0. */
@@ -356,15 +369,18 @@ class WatchTest extends SendFixture {
 
   @Test
   void aFileWithoutTimesIsReadOnAfterItIsRenamed() throws Exception {
-    assumeTimesOfCreation();
     Path file = append("a.csv", "n\n0\n");
+    Object born = Files.getAttribute(file, "creationTime");
     watch(NEVER_SECONDS);
     assertSaved(1);
     stopWatching();
     Files.move(append("a.csv", "1\n"), file.resolveSibling("a.csv.1"));
     watch(NEVER_SECONDS);
 
-    assertSaved(2);
+    // Where Java knows no time of creation, it gives that of the last change.
+    boolean isKnown = born.equals(Files.getAttribute(in.resolve("a.csv.1"), "creationTime"));
+    assertSaved(isKnown ? 2 : 1);
+    assertThat(Files.exists(rejects.resolve("a.csv.1.refused.txt"))).isNotEqualTo(isKnown);
   }
 
   @Test

@@ -27,7 +27,7 @@ import java.util.function.LongConsumer;
  * row. A batch of another file's log is entered too once rows of this file are found in it.
  */
 final class BatchLog {
-  /** In place of the addresses, for a batch of what may be another file. */
+  /** In place of the addresses, for a batch that may have rows of another file. */
   static final long OF_KIN = 0;
 
   private static final int NAME_BYTES = 256;
@@ -36,6 +36,10 @@ final class BatchLog {
 
   /** A batch, whose rows stay on disk until they are asked for. */
   record Entry(String key, long addresses, int count, Path file, long rowsOffset) {
+    boolean isOfKin() {
+      return addresses == OF_KIN;
+    }
+
     LongBuffer rows() throws IOException {
       return Disk.read(file, rowsOffset, count * Long.BYTES).asLongBuffer();
     }
@@ -125,11 +129,15 @@ final class BatchLog {
     size += entry.capacity();
   }
 
-  /** Enters a batch of another log, unless that is a follower's, which must not meet its own. */
+  /** Whether the entry's log is in the same folder, and so of the same kind of sender. */
+  boolean isBeside(Entry entry) {
+    return Objects.equals(entry.file().getParent(), file.getParent());
+  }
+
+  /** Enters a batch of another log, unless that has expired. */
   void copy(Entry entry, long addresses) throws IOException {
     LongBuffer rows = entry.rows();
-    if (Objects.equals(entry.file().getParent(), file.getParent())
-        && rows.limit() == entry.count()) {
+    if (rows.limit() == entry.count()) {
       long[] all = new long[entry.count()];
       rows.get(all);
       append(entry.key(), addresses, all);

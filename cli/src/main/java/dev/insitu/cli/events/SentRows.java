@@ -207,6 +207,7 @@ final class SentRows {
   private boolean hasAll(long[] rows) throws IOException {
     List<BatchLog.Entry> batches = new ArrayList<>(samePath ? ofPath : List.of());
     earlier.values().forEach(batch -> batches.add(batch.entry));
+    batches.removeIf(BatchLog.Entry::isOfKin);
     return Kinship.shared(rows, batches) == rows.length;
   }
 
@@ -227,7 +228,7 @@ final class SentRows {
   void adoptPath() {
     samePath = true;
     adopted.add(source);
-    ofPath.forEach(entry -> adopt(entry).isOfPath = true);
+    ofPath.forEach(entry -> adopt(entry).isOfPath |= !entry.isOfKin());
     ofPath.clear();
   }
 
@@ -299,6 +300,7 @@ final class SentRows {
     if (batch.matched.cardinality() == batch.entry.count()) {
       return false;
     }
+    boolean wasConfirmed = batch.confirmed;
     LongBuffer rows = batch.entry.rows();
     for (int i = 0; (i = batch.matched.nextClearBit(i)) < rows.limit(); i++) {
       if (unmatched.containsKey(rows.get(i))) {
@@ -308,7 +310,11 @@ final class SentRows {
         batch.matched.set(i, takeOne(unmatched, rows.get(i)));
       }
     }
-    return batch.matched.cardinality() < rows.limit();
+    boolean isWhole = batch.matched.cardinality() >= rows.limit();
+    if (batch.confirmed && (!wasConfirmed || (isWhole && batch.isCertain))) {
+      copy(batch, isWhole);
+    }
+    return !isWhole;
   }
 
   private boolean confirm(Earlier batch) throws IOException, InterruptedException {
@@ -323,11 +329,17 @@ final class SentRows {
       earlierName = new BatchLog(batch.entry.file()).siteName();
       onSaved(earlierName);
     }
-    if (log != null && !batch.isOfPath) {
-      // A later version of the file may be known by this sending alone.
-      log.copy(batch.entry, batch.isCertain ? addresses : BatchLog.OF_KIN);
-    }
     return true;
+  }
+
+  /**
+   * A later version of the file may be known by this sending alone. A batch with other rows too
+   * must not make those count as the file's. A follower must not meet its own file's batches.
+   */
+  private void copy(Earlier batch, boolean isWhole) throws IOException {
+    if (log != null && !batch.isOfPath && (!batch.isCertain || log.isBeside(batch.entry))) {
+      log.copy(batch.entry, batch.isCertain && isWhole ? addresses : BatchLog.OF_KIN);
+    }
   }
 
   /**
@@ -365,9 +377,10 @@ final class SentRows {
   /** Most of these rows, most of one batch, or the last of many, with which the old ones begin. */
   private boolean sharesMostRows(List<Held> rows) throws IOException {
     Long2IntOpenHashMap unmatched = countsOf(rows);
-    boolean areFew = ofPath.stream().mapToLong(BatchLog.Entry::count).sum() <= FEW_ROWS;
+    List<BatchLog.Entry> own = ofPath.stream().filter(batch -> !batch.isOfKin()).toList();
+    boolean areFew = own.stream().mapToLong(BatchLog.Entry::count).sum() <= FEW_ROWS;
     int sharedInAll = 0;
-    for (BatchLog.Entry batch : ofPath) {
+    for (BatchLog.Entry batch : own) {
       int shared = 0;
       for (LongBuffer sent = batch.rows(); sent.hasRemaining(); ) {
         long row = sent.get();
@@ -388,7 +401,7 @@ final class SentRows {
 
   private Earlier adopt(BatchLog.Entry entry) {
     Earlier batch = adoptOfKin(entry);
-    batch.isCertain |= entry.addresses() != BatchLog.OF_KIN;
+    batch.isCertain |= !entry.isOfKin();
     return batch;
   }
 
