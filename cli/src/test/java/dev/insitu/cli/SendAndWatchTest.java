@@ -187,7 +187,8 @@ class SendAndWatchTest extends SendFixture {
     assertSaved(1);
     for (int n = 1; n < 200; n += 20) {
       append("a.csv", rows(n, n + 10));
-      Path sent = asCopy ? Files.writeString(folder.resolve("copy"), HEADER + rows(0, n + 20)) : file;
+      Path sent =
+          asCopy ? Files.writeString(folder.resolve("copy"), HEADER + rows(0, n + 20)) : file;
       CompletableFuture<Run> byHand = CompletableFuture.supplyAsync(() -> site.send(sent));
       for (int more = n + 10; more < n + 20; more++) {
         append("a.csv", rows(more, more + 1));
