@@ -1,0 +1,44 @@
+package dev.insitu.lab.promises.exactness;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.lab.history.Violation;
+import dev.insitu.lab.history.Violation.Kind;
+import dev.insitu.lab.simulator.Ordeal;
+import dev.insitu.testing.KnownBug;
+import java.util.List;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Seeds of the ordeal that show an open bug, for which there is no smaller case. */
+@Tag("slow")
+class OpenSeedsTest {
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRuleLagsWhileOneSmallKeyWaitsForALoad() {
+    List<Violation> found = violationsBesideLateness(980_800_010_390L, true);
+
+    assertThat(found).allMatch(it -> it.detail().contains("lagging=false"));
+    KnownBug.breaks(() -> assertThat(found).isEmpty());
+  }
+
+  /** The same seed has needless holds, during which later hits are alerted first. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void aRevisionAfterARemovalShowsEachStepOfItsPattern() {
+    List<Violation> found = violationsBesideLateness(2_000_800_020_068L, false);
+
+    assertThat(found)
+        .allMatch(
+            it ->
+                it.detail().contains("does not show each step")
+                    || it.detail().matches("widened/.* was raised in place of .*"));
+    KnownBug.breaks(() -> assertThat(found).noneMatch(it -> it.kind() == Kind.FALSE_ALERT));
+  }
+
+  private static List<Violation> violationsBesideLateness(long seed, boolean apart) {
+    return new Ordeal(seed, apart, null)
+        .run().verdict().violations().stream().filter(it -> it.kind() != Kind.LATE).toList();
+  }
+}
