@@ -8,6 +8,16 @@ A second campaign ran 520 seeds on 67a6915a, from the families of the whole lang
 
 A third ran 337 seeds of all families, over a third of them mixed, on four builds between 4e2ad85c and 13258cde. Two broke a promise other than time ([2000800000095](late-replay-said-live.md) and [2000800001073a](ordeal-mixes-features.md#what-the-first-seeds-showed)), and 71 were only late. We did not trace those.
 
+A fourth ran 510 seeds of all families on fb39cede, and 47 mixed ones with the first two of the fixes below. Of the 557, 93 were only late, and twelve were flagged for more.
+
+| seeds | what we found |
+| --- | --- |
+| 2000800010104, 2000800010050 | Two bugs, both mended: a false revision after a removal, and a needless hold behind which a later hit was alerted. |
+| 950800010024, 2000800010076, 2000800010301 | Needless gaps while a rule stood still. The cause of the first two is mended. The third was not run again. |
+| 2000800010041, 2000800010145, 2000800020045 | The open bug of [a lost event that was dated ahead](losses-that-look-like-restarts.md). |
+| 2000800010063, 2000800010367a | They end before their loads do, under tiny limits. With 20 minutes of calm no match is missed. |
+| 980800010390a, 2000800020068 | Two open bugs: [a rule that stays `live`](late-replay-said-live.md), and [a revision that lacks a step](revision-that-lacks-a-step.md). |
+
 A seed takes about 14 s of a core. The profile is flat: half is the coordinators' polls, and the checker is 7%. Runs that simulate hours take 100 s. Java 25 was no faster than 17.
 
 | seeds (`a` is `--apart`) | what the checker says | what we found |

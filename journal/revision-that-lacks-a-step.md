@@ -1,6 +1,6 @@
 # A revision's evidence can lack a step of its pattern
 
-This bug is open. It was found too late for an attempt, and only its seed shows it.
+This bug is open, and no fix has been tried. `OpenSeedsTest` has its seed as an expected failure.
 
 ## How it showed
 In seed 2000800020068 of the ordeal, an alert shows the four steps of a pattern, and leaves out two sites. A site with one of the steps is then removed, and the two return.

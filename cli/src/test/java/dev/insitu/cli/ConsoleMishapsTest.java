@@ -338,7 +338,7 @@ class ConsoleMishapsTest {
     open("rules?name=crlf");
     page.click("#save-rule");
 
-    assertThat(page.locator("#rule-outcome")).containsText("Version 1 is saved");
+    assertThat(page.locator("#rule-outcome")).containsText("Version 1 applies from");
     assertThat(page.locator("#draft-state")).isEmpty();
   }
 
