@@ -13,6 +13,6 @@ Both must have passed, so that an error in one of the two loses no gap.
 
 **Test.** `GapOfALongRuleTest`, with and without a takeover. Its other cases check that a late event among those windows still gets its gap. The long run was not repeated.
 
-**What is left.** A new owner does not know the ages of settled events. If it takes over in the first 15 s of an outage, before the log has that site's debt, it may still go by the known events. We have this from reading.
+**What is left.** A new owner does not know the ages of settled events. If it takes over in the first 15 s of an outage, before the log has that site's debt, it may still go by the known events. We have this from reading, and the three early takeovers of `GapOfALongRuleTest` do not show it.
 
 The same run showed [cluster time creeping ahead](time-crept-ahead.md).

@@ -128,6 +128,20 @@ class SendAndWatchTest extends SendFixture {
   }
 
   @Test
+  void aCopyIsSentFromAnotherFolderWhileItsFollowerCatchesUp() throws Exception {
+    String text = HEADER + rows(0, 20_000);
+    Path copy = Files.writeString(folder.resolve("copy.csv"), text);
+    watch(NEVER_SECONDS);
+    awaitRound();
+    CompletableFuture<Run> byHand = CompletableFuture.supplyAsync(() -> site.send(copy));
+    TestCluster.await(() -> site.numbers().contains(0));
+    append("a.csv", text);
+    byHand.get();
+
+    assertSaved(20_000);
+  }
+
+  @Test
   @ExpectedToFail(value = "a pipe takes no turns", withExceptions = KnownBug.class)
   void aCopyIsPipedWhileItsFollowerCatchesUp() throws Exception {
     Path pipe = folder.resolve("pipe");

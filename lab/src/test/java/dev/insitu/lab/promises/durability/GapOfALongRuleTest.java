@@ -51,7 +51,25 @@ class GapOfALongRuleTest {
             gap -> gap.site().equals("s2") && gap.fromMs() <= lateMs && lateMs <= gap.untilMs());
   }
 
+  @ParameterizedTest
+  @CsvSource({"0", "3000", "8000"})
+  void norDoTheyAfterATakeoverEarlyInTheOutage(long takeoverAfterMs) {
+    cutAndReopenOldWindows();
+    stage.pass(takeoverAfterMs);
+    healAfter(4 * MINUTE_MS, true);
+
+    assertThat(stage.gaps()).isEmpty();
+  }
+
   private void cutWhileOldWindowsReopen() {
+    cutAndReopenOldWindows();
+    stage.pass(30_000);
+
+    long oldMs = stage.active().nowMs() - 62 * MINUTE_MS;
+    assertThat(stage.pending(stage.active(), 500)).anyMatch(window -> window.endMs() < oldMs);
+  }
+
+  private void cutAndReopenOldWindows() {
     stage.pass(2 * MINUTE_MS);
     for (int i = 0; i < 600; i++) {
       call(random.nextInt(KEYS), random.nextInt(3), 55 * MINUTE_MS);
@@ -63,10 +81,6 @@ class GapOfALongRuleTest {
     for (int key = 0; key < KEYS; key++) {
       call(key, random.nextInt(2), 0);
     }
-    stage.pass(30_000);
-
-    long oldMs = stage.active().nowMs() - 62 * MINUTE_MS;
-    assertThat(stage.pending(stage.active(), 500)).anyMatch(window -> window.endMs() < oldMs);
   }
 
   private void call(int key, int site, long lateMs) {

@@ -37,11 +37,13 @@ class RevisionAfterAFillingTest {
         "(shop = 'web' OR shop IN LIST shops), 0.5375, true"
       })
   void theRevisionGoesByTheFilledList(String where, double probability, boolean isFilledFirst) {
-    List<Command.Alert> records = play(where, isFilledFirst, isFilledFirst ? 2 : 0);
+    for (boolean takeover : List.of(false, true)) {
+      List<Command.Alert> records = play(where, isFilledFirst, isFilledFirst ? 2 : 0, takeover);
 
-    assertThat(records).hasSize(2);
-    assertThat(records.get(1).unheard()).isEmpty();
-    assertThat(records.get(1).probability()).isCloseTo(probability, within(1e-9));
+      assertThat(records).hasSize(2);
+      assertThat(records.get(1).unheard()).isEmpty();
+      assertThat(records.get(1).probability()).isCloseTo(probability, within(1e-9));
+    }
   }
 
   @Test
@@ -49,13 +51,14 @@ class RevisionAfterAFillingTest {
       value = "The log dates a list's versions only back to the one before its last upload.",
       withExceptions = KnownBug.class)
   void soItDoesIfTwoUploadsFollowTheFilling() {
-    List<Command.Alert> records = play("shop NOT IN LIST shops", false, 2);
+    List<Command.Alert> records = play("shop NOT IN LIST shops", false, 2, true);
 
     assertThat(records).hasSize(2);
     KnownBug.breaks(() -> assertThat(records.get(1).probability()).isCloseTo(0.5, within(1e-9)));
   }
 
-  private static List<Command.Alert> play(String where, boolean isFilledFirst, int uploads) {
+  private static List<Command.Alert> play(
+      String where, boolean isFilledFirst, int uploads, boolean takeover) {
     Stage stage = new Stage(RULES.formatted(where));
     if (isFilledFirst) {
       fill(stage);
@@ -80,12 +83,16 @@ class RevisionAfterAFillingTest {
       var unused = stage.world.alertLog.append(stage.active(), entry);
       stage.pass(2_000);
     }
-    stage.restartCoordinators();
-    stage.pass(10_000);
+    if (takeover) {
+      stage.restartCoordinators();
+      stage.pass(10_000);
+    }
     stage.heal("s2");
     stage.pass(10_000);
     if (isFilledFirst) {
       assertThat(recordsOf(stage, endMs)).as("a revision that waits for no site").hasSize(2);
+    } else if (uploads == 0) {
+      assertThat(recordsOf(stage, endMs)).as("the log's events of s1 are outdated").hasSize(1);
     }
     stage.heal("s1");
     stage.pass(10_000);
