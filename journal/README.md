@@ -268,6 +268,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A key whose calls filled its site's line had no status](status-behind-a-full-line.md)
 - [After a change of the authority, lost rules could not be taken back](new-authority.md)
 - [Nor could tokens and their revocations](tokens-under-a-new-authority.md)
+- [A grown file can lose the rows that it shares with an earlier file of its path](earlier-file-of-a-path.md)
 - [Control characters in a key stalled a site](control-characters-in-a-key.md)
 - [Short outages gave needless gaps in a long run](gaps-in-a-long-run.md)
 - [Takeovers moved cluster time ahead](time-crept-ahead.md)

@@ -348,6 +348,18 @@ class SendAgainTest extends SendFixture {
   }
 
   @Test
+  @ExpectedToFail(value = "a path's files share one record", withExceptions = KnownBug.class)
+  void aGrownFileKeepsTheRowsThatItSharesWithAnEarlierFileOfItsPath() throws IOException {
+    Path file = append("a.csv", HEADER + rows(0, 30));
+    site.send(file);
+    site.send(Files.writeString(file, HEADER + rows(30, 50)));
+    site.send(append("a.csv", rows(27, 30)));
+
+    assertThat(site.numbers()).containsAll(upTo(50));
+    KnownBug.breaks(() -> assertThat(site.numbers()).hasSize(53));
+  }
+
+  @Test
   @ExpectedToFail(value = "each is too small a part of it", withExceptions = KnownBug.class)
   void filesThatWereSentAreNotSavedAgainWhenTheyAreJoined() throws IOException {
     for (int first = 0; first < 60; first += 20) {
