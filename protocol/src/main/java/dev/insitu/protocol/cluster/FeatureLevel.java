@@ -17,12 +17,13 @@ public enum FeatureLevel {
   V11(11, 19, "0.4.0"),
   V12(12, 20, "0.5.0"),
   V13(13, 21, "0.6.0"),
-  V14(14, 22, "0.7.0");
+  V14(14, 22, "0.7.0"),
+  V15(15, 23, "0.8.0");
 
   public static final FeatureLevel OLDEST = V8;
 
   /** The highest level of this build, at which a new cluster starts. */
-  public static final FeatureLevel NEWEST = V14;
+  public static final FeatureLevel NEWEST = V15;
 
   private final int number;
   private final int linkFormat;
