@@ -1,7 +1,7 @@
 # The list of promises
 
 Models that wrote none of the code drew these from the documents. The list may grow, but no promise is weakened or removed.
-[The known issues](../README.md#known-issues) say where one is broken today, and [the checks](promises.md) how each has fared.
+[The known issues](../docs/known-issues.md) say where one is broken today, and [the checks](promises.md) how each has fared.
 
 The sources are the brief, which is the customer's statement of the task; the contract, which says what users may rely on; the README; and
 the pages of [docs](../docs), by name. "Contract 3.2" is the second promise of the contract's section 3. The six promises of that section are
