@@ -78,6 +78,7 @@ public final class Coordinator {
   private LongConsumer alertLatencies = latencyMs -> {};
   private boolean ready;
   private boolean timeConfirmed = true;
+  private boolean wantsStandby = true;
 
   /** The rules and the plan count only if the log has none yet. */
   public Coordinator(
@@ -126,6 +127,11 @@ public final class Coordinator {
     audit = onEvaluated;
     limits = lower;
     pipeline = newPipeline(topology, view);
+  }
+
+  /** For a test of the cold takeover: makes it name no standby. */
+  public void useNoStandby() {
+    wantsStandby = false;
   }
 
   /** Any thread may ask for this. It takes the messages that {@link LivenessTracker#handles}. */
@@ -286,6 +292,7 @@ public final class Coordinator {
 
   /** Lets cluster time pass. Call it every few milliseconds. */
   public void poll(long nowMs) {
+    liveness.setWantsStandby(wantsStandby && alertLog.catalog().level().allows(FeatureLevel.V15));
     followSites(nowMs);
     followView(nowMs);
     pipeline.takeIn(nowMs);

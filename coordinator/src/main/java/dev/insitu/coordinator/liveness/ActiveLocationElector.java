@@ -2,22 +2,33 @@ package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.MemberStatus;
+import dev.insitu.protocol.message.MemberStatus.Standby;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntPredicate;
-import org.jspecify.annotations.Nullable;
+import java.util.stream.IntStream;
 
 /**
- * Decides which location evaluates keys. The active one stays active for as long as it can serve.
- * When locations with most of the alert log's voters no longer hear it, the next in line starts a
- * new epoch, and everyone follows the highest epoch.
+ * Decides which location evaluates keys, and which is its standby. Everyone follows the highest
+ * epoch, and the latest choice of a standby in it. A new epoch is started in two cases:
+ *
+ * <ul>
+ *   <li>by the next in line, when locations with most of the alert log's voters no longer hear the
+ *       active one;
+ *   <li>by a warm standby, when the active location would have to load a shard, or on request.
+ * </ul>
  */
 final class ActiveLocationElector {
+  private static final Comparator<Standby> LATER_CHOICE =
+      Comparator.comparingInt(Standby::turn).thenComparingInt(Standby::location);
 
   private final Topology topology;
   private final int own;
 
   private long epoch;
   private int active = MemberStatus.NONE;
+  private Standby standby = Standby.NOBODY;
 
   /** The location that was last active. Ties go to the one after it. */
   private int last = MemberStatus.NONE;
@@ -35,6 +46,10 @@ final class ActiveLocationElector {
     return active;
   }
 
+  Standby standby() {
+    return standby;
+  }
+
   /**
    * Takes another coordinator's word. That this location is active is believed only from its own
    * members: if all of them have just restarted, another location is better placed.
@@ -48,9 +63,16 @@ final class ActiveLocationElector {
             || status.epoch() == epoch
                 && believed
                 && (active == MemberStatus.NONE || named < active))) {
+      standby = status.epoch() == epoch && named == last ? standby : Standby.NOBODY;
       epoch = status.epoch();
       active = believed ? named : MemberStatus.NONE;
       last = named;
+    }
+    if (status.epoch() == epoch
+        && named == last
+        && status.standby().location() < topology.teams().size()
+        && LATER_CHOICE.compare(status.standby(), standby) > 0) {
+      standby = status.standby();
     }
   }
 
@@ -65,40 +87,91 @@ final class ActiveLocationElector {
    */
   boolean isServing(List<Location> locations) {
     return active != MemberStatus.NONE
-        && locations.get(active).isAlive()
-        && (locations.get(active).isSound() || locations.stream().noneMatch(Location::isSound))
+        && mayServe(locations.get(active), locations)
         && (active == own || locations.get(active).isActiveIn(epoch));
   }
 
-  /** Of the other locations, the first that is sound, or else the first that is alive. */
-  @Nullable Location nextInLine(List<Location> locations) {
-    Location best = null;
-    for (int step = 1; step <= locations.size(); step++) {
-      Location next = locations.get((last + step) % locations.size());
-      if (next.position() != active
-          && next.isAlive()
-          && (best == null || next.isSound() && !best.isSound())) {
-        best = next;
-      }
-    }
-    return best;
+  private static boolean mayServe(Location location, List<Location> locations) {
+    return location.isSound()
+        || location.isAlive() && locations.stream().noneMatch(Location::isSound);
   }
 
-  /** Only the first live member of a location calls this, so that they all get the same epoch. */
-  void takeOverIfDue(List<Location> locations, long clusterMs) {
-    if (isServing(locations)) {
-      return;
+  /**
+   * Only the first live member of a location calls this, so that they all get the same epoch and
+   * the same standby.
+   */
+  void lead(List<Location> locations, boolean wantsStandby, long clusterMs) {
+    if (isServing(locations) ? isPromoted(locations) : succeeds(locations)) {
+      epoch = Math.max(epoch + 1, clusterMs);
+      active = own;
+      last = own;
+      standby = Standby.NOBODY;
     }
+    if (active == own && wantsStandby) {
+      chooseStandby(locations);
+    }
+  }
+
+  /** Whether this location is the standby, and the active one is worse off or was told to yield. */
+  private boolean isPromoted(List<Location> locations) {
+    return standby.location() == own
+        && isReady(locations)
+        && (!locations.get(active).isWhole() || isHandoverAsked(locations));
+  }
+
+  /** Whether the standby is warm, and could stay active. */
+  boolean isReady(List<Location> locations) {
+    return standby.location() != MemberStatus.NONE
+        && locations.get(standby.location()).isWarm()
+        && mayServe(locations.get(standby.location()), locations)
+        && topology.isMajority(position -> locations.get(position).isAlive());
+  }
+
+  private boolean isHandoverAsked(List<Location> locations) {
+    return locations.stream()
+        .flatMap(location -> location.members().stream())
+        .anyMatch(member -> member.epoch() == epoch && member.holding().asksHandover());
+  }
+
+  /**
+   * Whether this location is to replace one that no longer serves. The order goes by what each says
+   * of itself, so that two locations which know of different standbys still agree on it.
+   */
+  private boolean succeeds(List<Location> locations) {
     IntPredicate agrees =
         position ->
             position == own
                 || locations.get(position).isAlive()
                     && !locations.get(position).members().get(0).hearsActive();
-    Location next = nextInLine(locations);
-    if (topology.isMajority(agrees) && next != null && next.position() == own) {
-      epoch = Math.max(epoch + 1, clusterMs);
-      active = own;
-      last = own;
+    return topology.isMajority(agrees)
+        && best(locations, Comparator.comparing(Location::isStandby))
+            .filter(next -> next.position() == own)
+            .isPresent();
+  }
+
+  /**
+   * The standby stays for as long as it is alive and no other is sounder. A new one is the team
+   * that holds most, which after a promotion is the demoted one.
+   */
+  private void chooseStandby(List<Location> locations) {
+    int chosen =
+        best(
+                locations,
+                Comparator.comparing((Location it) -> it.position() == standby.location())
+                    .thenComparingInt(Location::heldShards))
+            .map(Location::position)
+            .orElse(MemberStatus.NONE);
+    if (chosen != standby.location()) {
+      standby = new Standby(standby.turn() + 1, chosen);
     }
+  }
+
+  /** Of the live locations that are not active, a sound one, then by merit, and then in turn. */
+  private Optional<Location> best(List<Location> locations, Comparator<Location> merit) {
+    Comparator<Location> order = Comparator.comparing(Location::isSound).thenComparing(merit);
+    return IntStream.rangeClosed(1, locations.size())
+        .mapToObj(step -> locations.get((last + step) % locations.size()))
+        .filter(next -> next.position() != active && next.isAlive())
+        .reduce((best, next) -> order.compare(next, best) > 0 ? next : best);
   }
 }

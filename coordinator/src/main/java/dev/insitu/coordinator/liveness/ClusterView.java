@@ -6,6 +6,8 @@ import java.util.Set;
  * This coordinator's one source of truth on who is alive. Immutable.
  *
  * @param assignment the same object for as long as it does not change
+ * @param standby the same of the standby team, which has no members if there is none. It stands
+ *     while no location serves.
  * @param silent the sites that a majority of the locations have probed in vain
  * @param unreachable the sites that their gateways have given up
  * @param unheard the sites that some owner leaves out of its verdicts
@@ -14,8 +16,23 @@ import java.util.Set;
  */
 public record ClusterView(
     Assignment assignment,
+    Assignment standby,
     Set<String> silent,
     Set<String> unreachable,
     Set<String> unheard,
     long heardBeat,
-    long slackMs) {}
+    long slackMs) {
+
+  /** Whether this coordinator is a live member of the standby team. */
+  public boolean isStandby() {
+    return standby.active();
+  }
+
+  /**
+   * The assignment that this coordinator works by. A promotion and a demotion both leave its shards
+   * and its gateways as they were, but for those of a member that has come or gone.
+   */
+  public Assignment work() {
+    return isStandby() ? standby : assignment;
+  }
+}

@@ -1,9 +1,11 @@
 package dev.insitu.coordinator.liveness;
 
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.MemberStatus;
 import java.util.Comparator;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One location's coordinators that are alive and fit, by seat, and with those that drain last. It
@@ -35,13 +37,46 @@ record Location(int position, List<MemberStatus> members) {
 
   /** The member that is preferred for a shard or a site's seat; or empty. */
   String firstFor(int item) {
+    MemberStatus first = preferredFor(item);
+    return first == null ? "" : first.node();
+  }
+
+  /** How many shards are held by the members that own them now. */
+  int heldShards() {
+    int held = 0;
+    for (int shard = 0; shard < Shards.COUNT; shard++) {
+      MemberStatus owner = preferredFor(shard);
+      held += owner != null && Shards.contains(owner.holding().shards(), shard) ? 1 : 0;
+    }
+    return held;
+  }
+
+  /** Whether it has nothing to load. A member that comes or goes ends that. */
+  boolean isWhole() {
+    return heldShards() == Shards.COUNT;
+  }
+
+  /** Whether it is whole, and no owner in it is far behind. */
+  boolean isWarm() {
+    return isWhole()
+        && members.stream()
+            .map(MemberStatus::holding)
+            .allMatch(it -> it.isCurrent() || it.shards() == Shards.NONE);
+  }
+
+  /** Whether its first member says that it is the standby. */
+  boolean isStandby() {
+    return isAlive() && members.get(0).standby().location() == position;
+  }
+
+  private @Nullable MemberStatus preferredFor(int item) {
     MemberStatus first = null;
     for (MemberStatus member : members) {
       if (first == null || member.seat().rankFor(item) < first.seat().rankFor(item)) {
         first = member;
       }
     }
-    return first == null ? "" : first.node();
+    return first;
   }
 
   /** Whether a member is one of the two that are preferred for a site's seat. */

@@ -171,7 +171,9 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
     Assignment assignment =
         new Assignment(
             1, true, 0, alive, List.of(), Map.of(), Shards.NONE, List.of(List.of(gateway)), "c0");
-    return new ClusterView(assignment, Set.of("s0"), Set.of(), Set.of(), 0, 0);
+    Assignment standby =
+        new Assignment(1, false, -1, List.of(), List.of(), Map.of(), Shards.NONE, List.of(), "c0");
+    return new ClusterView(assignment, standby, Set.of("s0"), Set.of(), Set.of(), 0, 0);
   }
 
   @Override

@@ -87,7 +87,7 @@ class ActiveLocationElectorTest {
   }
 
   private int activeAfter(MemberStatus... speakers) {
-    elector.takeOverIfDue(locations(speakers), 0);
+    elector.lead(locations(speakers), false, 0);
     return elector.active();
   }
 

@@ -27,10 +27,10 @@ class ColdMemberTest {
   private long nowMs;
 
   ColdMemberTest() {
-    start("c0").setWarm(false);
+    start("c0").setCompiled(false);
     pass(2_000);
     cold = start("c1");
-    cold.setWarm(false);
+    cold.setCompiled(false);
     pass(2_000);
   }
 
@@ -38,7 +38,7 @@ class ColdMemberTest {
   void itTakesItsShardsOnlyOnceItIsWarm() {
     assertThat(cold.view().assignment().isServing()).isTrue();
     assertThat(cold.view().assignment().owned()).isEqualTo(Shards.NONE);
-    cold.setWarm(true);
+    cold.setCompiled(true);
     pass(100);
     assertThat(Long.bitCount(cold.view().assignment().owned())).isEqualTo(Shards.COUNT / 2);
   }

@@ -71,6 +71,9 @@ public final class CoordinatorMachine extends Machine implements Workers {
     coordinator = newCoordinator();
     coordinator.useTestLimits(
         world.pieceLimits, world.audit == null ? key -> {} : world.audit::onEvaluated);
+    if (!world.hasStandby) {
+      coordinator.useNoStandby();
+    }
     poll();
   }
 

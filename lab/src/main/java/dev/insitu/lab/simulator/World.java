@@ -78,6 +78,9 @@ public final class World {
   /** The level that the cluster is founded at. */
   public FeatureLevel level = FeatureLevel.NEWEST;
 
+  /** Unless this is cleared before the start, the active team names a standby. */
+  public boolean hasStandby = true;
+
   public PieceLimits pieceLimits = PieceLimits.USUAL;
 
   /** The sites' quota goes by this if the coordinators' budget is smaller. */

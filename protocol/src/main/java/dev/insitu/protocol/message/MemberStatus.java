@@ -1,6 +1,7 @@
 package dev.insitu.protocol.message;
 
 import dev.insitu.protocol.cluster.Seat;
+import dev.insitu.protocol.cluster.Shards;
 import java.util.List;
 
 /**
@@ -17,6 +18,7 @@ import java.util.List;
  * @param silent the sites that have not answered its probes
  * @param answering the sites whose leaders have just answered them
  * @param commits whether it is in touch with the alert log's leader
+ * @param standby the latest choice of a standby in this epoch that it knows of
  */
 public record MemberStatus(
     String node,
@@ -30,7 +32,9 @@ public record MemberStatus(
     List<String> silent,
     Ingress ingress,
     List<String> answering,
-    boolean commits) {
+    boolean commits,
+    Standby standby,
+    Holding holding) {
   public static final int NONE = -1;
 
   /**
@@ -59,7 +63,31 @@ public record MemberStatus(
         silent,
         ingress,
         List.of(),
-        true);
+        true,
+        Standby.NOBODY,
+        Holding.NOTHING);
+  }
+
+  /**
+   * The active team's choice of the team that follows its reports.
+   *
+   * @param turn counts the choices in one epoch
+   * @param location its position, or {@link #NONE}
+   */
+  public record Standby(int turn, int location) {
+    public static final Standby NOBODY = new Standby(0, NONE);
+  }
+
+  /**
+   * What a member could go on with, and load nothing.
+   *
+   * @param shards those of its {@link Shards} of which it knows all that the sites have said
+   * @param behindMs how far a standby's reading is behind the present
+   * @param isCurrent whether that is little enough for a promotion
+   * @param asksHandover whether an operator has told it that the standby is to end this epoch
+   */
+  public record Holding(long shards, long behindMs, boolean isCurrent, boolean asksHandover) {
+    public static final Holding NOTHING = new Holding(Shards.NONE, 0, false, false);
   }
 
   /**
@@ -95,6 +123,10 @@ public record MemberStatus(
         && silent.equals(other.silent)
         && answering.equals(other.answering)
         && commits == other.commits
+        && standby.equals(other.standby)
+        && holding.shards == other.holding.shards
+        && holding.isCurrent == other.holding.isCurrent
+        && holding.asksHandover == other.holding.asksHandover
         && ingress.overdue.equals(other.ingress.overdue)
         && ingress.unreachable.equals(other.ingress.unreachable)
         && ingress.unheard.equals(other.ingress.unheard);

@@ -173,7 +173,9 @@ final class Samples {
         texts(),
         new MemberStatus.Ingress(number(), texts(), texts(), texts()),
         texts(),
-        flag());
+        flag(),
+        MemberStatus.Standby.NOBODY,
+        MemberStatus.Holding.NOTHING);
   }
 
   private Message scan() {

@@ -147,7 +147,7 @@ public final class CoordinatorNode implements Role {
       HandBackDelay handBack = new HandBackDelay();
       Runnable poll =
           () -> {
-            liveness.setWarm(
+            liveness.setCompiled(
                 WarmupCluster.isDone()
                     && coordinator.hasCompiledRules()
                     && handBack.isOver(

@@ -21,7 +21,11 @@ final class HeartbeatModel {
     SLACK,
 
     HEARD_BEAT,
-    TICK
+    TICK,
+    STANDBY_TURN,
+    STANDBY_LOCATION,
+    SHARDS,
+    BEHIND
   }
 
   private enum Flag {
@@ -32,11 +36,14 @@ final class HeartbeatModel {
     HEARS_ACTIVE,
     FIT,
     COMMITS,
-    SAME_SITES
+    SAME_SITES,
+    CURRENT,
+    ASKS_HANDOVER
   }
 
   private final NumberModel numbers;
   private final NumberModel counts;
+  private final boolean hasStandby;
   private final FlagModel flags;
   private final Lazy<TextModel> names;
   private final boolean hasTicks;
@@ -50,6 +57,7 @@ final class HeartbeatModel {
   HeartbeatModel(Coder coder) {
     this.hasTicks = coder.format() >= FeatureLevel.V11.linkFormat();
     this.numbers = new NumberModel(coder, Field.values().length);
+    this.hasStandby = coder.format() >= FeatureLevel.V15.linkFormat();
     this.counts = new NumberModel(coder, 2);
     this.flags = new FlagModel(coder, Flag.values().length);
     this.names = new Lazy<>(() -> new TextModel(coder, 1));
@@ -84,7 +92,23 @@ final class HeartbeatModel {
         sites(before.silent(), given.silent()),
         ingress(before.ingress(), given.ingress()),
         sites(before.answering(), given.answering()),
-        flag(Flag.COMMITS, given.commits()));
+        flag(Flag.COMMITS, given.commits()),
+        hasStandby ? standby(before.standby(), given.standby()) : MemberStatus.Standby.NOBODY,
+        hasStandby ? holding(before.holding(), given.holding()) : MemberStatus.Holding.NOTHING);
+  }
+
+  private MemberStatus.Standby standby(MemberStatus.Standby before, MemberStatus.Standby given) {
+    return new MemberStatus.Standby(
+        (int) number(Field.STANDBY_TURN, before.turn(), given.turn()),
+        (int) number(Field.STANDBY_LOCATION, before.location(), given.location()));
+  }
+
+  private MemberStatus.Holding holding(MemberStatus.Holding before, MemberStatus.Holding given) {
+    return new MemberStatus.Holding(
+        number(Field.SHARDS, before.shards(), given.shards()),
+        number(Field.BEHIND, before.behindMs(), given.behindMs()),
+        flag(Flag.CURRENT, given.isCurrent()),
+        flag(Flag.ASKS_HANDOVER, given.asksHandover()));
   }
 
   private MemberStatus.Ingress ingress(MemberStatus.Ingress before, MemberStatus.Ingress given) {

@@ -1,0 +1,54 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.MemberStatus.Holding;
+
+/** Works out what this coordinator says of its own shards. */
+final class OwnHolding {
+  /**
+   * A standby that is further behind is not warm. That is longer than it takes to notice a failure
+   * in the active team, during which the standby is fed nothing.
+   */
+  static final long MOST_BEHIND_MS = Timeouts.PATIENCE_MS;
+
+  private record Report(long shards, long readMs) {}
+
+  private volatile Report report = new Report(Shards.NONE, Time.MIN_TIME);
+  private volatile boolean isLeaving;
+  private volatile long epochToEnd = -1;
+
+  private long held = Shards.NONE;
+
+  void report(long shards, long readMs) {
+    report = new Report(shards, readMs);
+  }
+
+  void leave() {
+    isLeaving = true;
+  }
+
+  void askHandover(long epoch) {
+    epochToEnd = epoch;
+  }
+
+  void withdrawHandover() {
+    epochToEnd = -1;
+  }
+
+  /**
+   * An active owner goes on holding a shard that it has once held. What it loads later, such as a
+   * returning site's claims, the standby lacks too, so a promotion would gain nothing.
+   */
+  Holding status(ClusterView view, long epoch, long clusterMs) {
+    Report latest = report;
+    held = view.work().owned() & (view.isStandby() ? latest.shards() : latest.shards() | held);
+    long behindMs =
+        view.isStandby() && held != Shards.NONE ? Math.max(0, clusterMs - latest.readMs()) : 0;
+    return new Holding(
+        isLeaving ? Shards.NONE : held,
+        behindMs - behindMs % (Timeouts.ALERT_DEADLINE_MS / 4),
+        behindMs <= MOST_BEHIND_MS + view.slackMs(),
+        epochToEnd == epoch);
+  }
+}
