@@ -6,6 +6,7 @@ import dev.insitu.coordinator.ingress.SiteStream;
 import dev.insitu.coordinator.ingress.SiteStreams;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.log.Proposer;
 import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.Span;
@@ -51,7 +52,7 @@ public final class GapTracker {
 
   private final Topology topology;
   private final AlertLogStateMachine alertLog;
-  private final AlertProposer proposer;
+  private final Proposer proposer;
   private final SiteStreams streams;
 
   /** For each site, the oldest window that may be undecided, until the site has caught up. */
@@ -76,10 +77,7 @@ public final class GapTracker {
   private long knownSinceBeat = Long.MIN_VALUE;
 
   public GapTracker(
-      Topology topology,
-      AlertLogStateMachine alertLog,
-      AlertProposer proposer,
-      SiteStreams streams) {
+      Topology topology, AlertLogStateMachine alertLog, Proposer proposer, SiteStreams streams) {
     this.topology = topology;
     this.alertLog = alertLog;
     this.proposer = proposer;

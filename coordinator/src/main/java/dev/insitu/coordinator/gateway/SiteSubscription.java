@@ -13,6 +13,7 @@ import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Request;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +98,14 @@ final class SiteSubscription implements ListSender.Line {
 
   long closedBeat() {
     return closedBeat;
+  }
+
+  /** Reports that say only how far it has read, if it has begun to. */
+  Optional<Reports> silence() {
+    return cursor == Subscribe.LATEST
+        ? Optional.empty()
+        : Optional.of(
+            new Reports(Shards.ALL, false, cursor, cursor, closedBeat, 0, 0, false, List.of()));
   }
 
   /** Whether reports before this one have yet to come. */

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.ingress;
 import dev.insitu.coordinator.catalog.FilterPlanner;
 import dev.insitu.coordinator.catalog.StatementCheck;
 import dev.insitu.coordinator.evaluation.Previews;
+import dev.insitu.coordinator.feed.StandbyFeed;
 import dev.insitu.coordinator.gaps.GapTracker;
 import dev.insitu.coordinator.gateway.SiteDeadlines;
 import dev.insitu.coordinator.gateway.SiteGateway;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Takes in this coordinator's share of each site's reports, in order and once each.
@@ -66,6 +68,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private final Frontiers frontiers;
   private long nowMs;
 
+  /** Where the reports come from, while this coordinator stands by. */
+  private @Nullable StandbyFeed feed;
+
   /** When a batch last waited long for its shard, while some site was unheard. */
   private long delayedMs = Time.MIN_TIME;
 
@@ -91,6 +96,25 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   public Frontiers frontiers() {
     return frontiers;
+  }
+
+  /** From now on, lost reports are asked of the feed, and the active team logs what is dropped. */
+  public void standBy(StandbyFeed source) {
+    feed = source;
+    streams.all().forEach(stream -> stream.silentAtPosition = -1);
+  }
+
+  /** Goes on with the sites' own reports, and has all asked again that the shards wait for. */
+  public void stopStandingBy() {
+    feed = null;
+    for (SiteStream stream : streams.all()) {
+      onReconnected(stream.site);
+      stream.early.forEach(waiting -> logUnread(stream.site, waiting));
+      if (stream.heard
+          || alertLog.sent().hasBlockAfter(stream.site.name(), stream.silentAtPosition)) {
+        stream.inheritedUntilBeat = topology.beatOf(nowMs + Timeouts.SESSION_TIMEOUT_MS);
+      }
+    }
   }
 
   public void setTime(long clusterMs) {
@@ -125,6 +149,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
       take(stream, envelope.body().getReportPreview());
     } else if (share instanceof Reports reports && reports.isOutOfTurn()) {
       logUnread(site, reports);
+    } else if (share instanceof Reports reports && isSilence(reports)) {
+      takeSilence(stream, reports);
     } else if (share instanceof Stretch stretch) {
       receive(stream, stretch);
     }
@@ -133,6 +159,44 @@ public final class ReportReceiver implements SiteGateway.Owner {
   @Override
   public void logUnread(SiteId site, Stretch dropped) {
     dispatcher.logUnread(site, dropped.statements(), dispatcher.canRead(dropped.catalog()), nowMs);
+  }
+
+  /** The active owners get all that a standby is fed, and log it. */
+  private void skip(SiteStream stream, Stretch dropped) {
+    if (feed == null) {
+      logUnread(stream.site, dropped);
+    }
+  }
+
+  /** Only a feed says so, of a site that has been given up. */
+  private static boolean isSilence(Reports reports) {
+    return reports.first() == reports.next() && reports.catalog() == 0 && !reports.answers();
+  }
+
+  private void takeSilence(SiteStream stream, Reports silence) {
+    if (feed != null && stream.early.isEmpty() && !awaitsRewind(stream, silence)) {
+      if (stream.hasStarted() && silence.first() > stream.cursor) {
+        stream.recent.add(dispatcher.owned(), Scan.Scope.MISSED, stream.closedBeat);
+        stream.cursor = silence.first();
+      }
+      stream.silentAtPosition = alertLog.sent().position();
+    }
+  }
+
+  /** Whether reports before these are missing that the feed may still have. It is then asked. */
+  private boolean awaitsRewind(SiteStream stream, Reports reports) {
+    StandbyFeed source = feed;
+    if (source == null
+        || !stream.hasStarted()
+        || reports.first() <= stream.cursor
+        || reports.greeting()) {
+      return false;
+    }
+    stream.silentAtPosition = -1;
+    if (dispatcher.quota().hasRoomFor(stream, nowMs)) {
+      source.rewind(stream.site, stream.cursor, nowMs);
+    }
+    return true;
   }
 
   private void receive(SiteStream stream, Stretch share) {
@@ -145,7 +209,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
     drain(stream);
     if (!stream.early.isEmpty() || !offer(stream, share)) {
-      logUnread(stream.site, share);
+      skip(stream, share);
       long bytes = stream.earlyBytes + bytesToKeep(share);
       if (stream.early.size() < MOST_EARLY
           && (stream.early.isEmpty() || dispatcher.quota().mayWait(bytes))) {
@@ -234,6 +298,8 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private boolean offer(SiteStream stream, Stretch next) {
     if (!dispatcher.canRead(next.catalog())) {
       return false;
+    } else if (next instanceof Reports reports && awaitsRewind(stream, reports)) {
+      return true;
     }
     boolean admitted =
         dispatcher.quota().admits(stream, next, SiteQuota.bytesOf(next.statements()), nowMs);
@@ -243,7 +309,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
     if (!admitted) {
       stream.isRefused |= next instanceof Reports || !stream.isComplete();
-      logUnread(stream.site, next);
+      skip(stream, next);
       return true;
     }
     // An unsound message counts as lost. If the site can't do better when asked, it is stalled.
@@ -320,7 +386,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     // events would count twice, so all are dropped, and the site restates the new ones' keys.
     List<Statement> news = reports.statements();
     if (reports.first() < stream.cursor) {
-      logUnread(stream.site, reports);
+      skip(stream, reports);
       news = List.of();
     }
     // What came before the stream's start is found by the replay.
@@ -334,13 +400,16 @@ public final class ReportReceiver implements SiteGateway.Owner {
             ? ShardBatch.Kind.ANSWERS
             : ShardBatch.Kind.NEWS);
     recovery.onReports(news.size());
-    overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
+    if (feed == null) {
+      overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
+    }
     // A closed beat stays closed. A site that took one back would pass for slow, and be waited for.
     stream.closedBeat =
         reports.first() == stream.cursor
             ? Math.max(stream.closedBeat, reports.closedBeat())
             : reports.closedBeat();
     stream.cursor = reports.next();
+    stream.silentAtPosition = -1;
     stream.previews = stream.previews.from(stream.cursor);
     dispatcher.onReports();
     // After a long pause, old reports are still queued, and the log has yet to show them settled.
@@ -361,7 +430,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     }
     boolean inPlace = restated.next() == stream.cursor;
     if (restated.next() > stream.cursor) {
-      logUnread(stream.site, restated);
+      skip(stream, restated);
     }
     if (!restated.page().equals(Scan.Page.NONE)) {
       recovery
@@ -435,7 +504,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
       }
     }
     List<Statement> strays = dispatcher.add(site, statements, sinceBeat, kind);
-    if (kind != ShardBatch.Kind.LOADED) {
+    if (kind != ShardBatch.Kind.LOADED && feed == null) {
       dispatcher.logUnread(site, strays, true, nowMs);
     }
   }

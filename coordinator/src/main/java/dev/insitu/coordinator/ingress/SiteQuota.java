@@ -100,7 +100,7 @@ public final class SiteQuota {
   }
 
   /** About the heap that these statements take while they wait. */
-  static long bytesToKeep(List<Statement> statements) {
+  public static long bytesToKeep(List<Statement> statements) {
     long bytes = 0;
     for (Statement statement : statements) {
       bytes += KeyStateStore.OBJECT_BYTES * unitsOf(statement);

@@ -82,6 +82,15 @@ public final class SiteStream {
   /** When it was last left out for want of an answer. */
   long barredMs = Time.MIN_TIME;
 
+  /** In a standby, the log's position of blocks when the feed last said that no more had come. */
+  long silentAtPosition = -1;
+
+  /**
+   * The team that was active before may have read more of the site than this one was fed, but none
+   * that closes this beat.
+   */
+  long inheritedUntilBeat = Long.MIN_VALUE;
+
   public int reconnections;
   long reconnectedMs = Time.MIN_TIME;
   public long busyMs = Time.MIN_TIME;

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.pending;
 
 import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.log.Proposer;
 import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Command;
@@ -24,7 +25,7 @@ public final class ListedWindows {
 
   private final int shard;
   private final PendingRows rows;
-  private final AlertProposer proposer;
+  private final Proposer proposer;
 
   private final NavigableMap<Cursor, PendingWindow> unlogged = new TreeMap<>();
   private final Queue<Change> changes = new ArrayDeque<>();

@@ -90,6 +90,7 @@ public final class SentLog implements StateHandler {
   private volatile long loadedPosition;
   private volatile long readablePosition;
   private long position;
+  private volatile Consumer<Block> listener = block -> {};
 
   // The last fence, which holds for the entry after this one.
   private long fence;
@@ -111,6 +112,16 @@ public final class SentLog implements StateHandler {
     router.on(Command.Fence.class, this::setFence);
     router.on(Command.Sent.class, format8::add);
     router.on(Command.Known.class, format8::add);
+  }
+
+  /** It is told of each block as that is applied, on the log's thread. */
+  void setListener(Consumer<Block> later) {
+    listener = later;
+  }
+
+  /** Whether the log may have taken a block of the site after it had this {@link #position}. */
+  public boolean hasBlockAfter(String site, long earlierPosition) {
+    return lastPositions.getOrDefault(site, loadedPosition) > earlierPosition;
   }
 
   public PushedSlots pushedSlots() {
@@ -145,7 +156,7 @@ public final class SentLog implements StateHandler {
   public boolean contradicts(Command.Alert alert, Rule rule, long readPosition) {
     long firstMs = alert.endMs() - rule.withinMs() + 1;
     for (String site : alert.unheard()) {
-      if (lastPositions.getOrDefault(site, loadedPosition) > readPosition) {
+      if (hasBlockAfter(site, readPosition)) {
         Keying keying = new Keying(rule.stream(), rule.key());
         for (Period period : periodsFrom(firstMs)) {
           if (!scan(
@@ -215,6 +226,7 @@ public final class SentLog implements StateHandler {
       }
     }
     pushedSlots.add(block);
+    listener.accept(block);
     position++;
     parts.forEach(
         (shelf, part) -> {

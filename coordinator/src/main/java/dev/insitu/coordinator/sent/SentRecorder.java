@@ -256,8 +256,7 @@ public final class SentRecorder {
           environment.alertLog().sent().format8().isInForce() ? asMarks(part) : null;
       environment
           .proposer()
-          .outbox()
-          .add(
+          .record(
               new Outbox.Part(
                   shard, key, lane.unheardEvents().keying, site, part, sinceBeat, copies));
     }

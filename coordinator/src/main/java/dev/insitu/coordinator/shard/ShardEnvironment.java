@@ -5,6 +5,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.log.Proposer;
 import dev.insitu.coordinator.memory.MemoryBudget;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
@@ -27,7 +28,7 @@ import java.util.function.Consumer;
 public record ShardEnvironment(
     SiteIds sites,
     AlertLogStateMachine alertLog,
-    AlertProposer proposer,
+    Proposer proposer,
     Workers workers,
     MemoryBudget memory,
     PieceLimits limits,
@@ -37,7 +38,7 @@ public record ShardEnvironment(
   public ShardEnvironment(
       SiteIds sites,
       AlertLogStateMachine alertLog,
-      AlertProposer proposer,
+      Proposer proposer,
       Workers workers,
       MemoryBudget memory,
       Consumer<ShardOutput> output) {
@@ -69,7 +70,7 @@ public record ShardEnvironment(
     Command.Alert allowed = isOfLevel9 ? alert : alert.withSummary(null);
     return proposer.propose(
         Evidence.trimmed(allowed, rule).withUnheard(unheard).withSeats(sites.seats()),
-        proposer.outbox().shownBy(alert, rule),
+        () -> proposer.outbox().shownBy(alert, rule),
         isOfLevel9 && !alert.unheard().isEmpty() ? readPosition : AlertProposer.UNFENCED);
   }
 

@@ -136,6 +136,7 @@ final class ShardProcessor {
     Set<String> unheardBefore = unheard;
     positions = batch.sites().positions();
     boolean begins = nowMs == Time.MAX_TIME;
+    List<SiteId> absentBefore = progress.absent();
     boolean returned = progress.update(batch.sites());
     if (returned) {
       coverage.forgetPartialLookups();
@@ -148,7 +149,9 @@ final class ShardProcessor {
       owedReplay.onAsked(nowMs);
       coverage.forgetNames();
     }
-    if (!unheardBefore.containsAll(unheard) || !progress.hasAbsentSite()) {
+    if (!unheardBefore.containsAll(unheard)
+        || !absentBefore.containsAll(progress.absent())
+        || !progress.hasAbsentSite()) {
       absentScan.restart(progress.absent());
     }
     coverage.setRationed(batch.sites().rationsLookups());

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
+import dev.insitu.coordinator.feed.RelayFeed;
 import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
@@ -152,7 +153,9 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
         new IncarnationCheck(log, proposer),
         new ListSender(log, proposer),
         view(List.of("c0", "c1"), "c0"),
-        this);
+        this,
+        new RelayFeed(
+            new SiteIds(TOPOLOGY), TOPOLOGY.beatMs(), this, 0, some -> 0, (site, fed) -> {}));
   }
 
   private long givenUpAfterMs(List<String> alive) {

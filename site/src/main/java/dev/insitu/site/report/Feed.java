@@ -11,7 +11,7 @@ import dev.insitu.site.log.SiteState;
 import dev.insitu.site.restate.Restater;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.TreeSet;
+import java.util.NavigableSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -48,9 +48,10 @@ final class Feed {
 
   /**
    * Where the latest messages of reports ended. Reports that are asked for again are not merged
-   * across these. The first copies may yet arrive, and a gateway can't use half of a message.
+   * across these. The first copies may yet arrive, and a gateway can't use half of a message. All
+   * feeds share them, since a team that was active gets from the next one what it has partly read.
    */
-  private final TreeSet<Long> ends = new TreeSet<>();
+  private final NavigableSet<Long> ends;
 
   private final Previewer previewer;
   private final CreditBalance credit = new CreditBalance();
@@ -86,7 +87,9 @@ final class Feed {
       long epoch,
       Consumer<Message> send,
       BooleanSupplier congested,
-      LineWindow window) {
+      LineWindow window,
+      NavigableSet<Long> ends) {
+    this.ends = ends;
     this.window = window;
     this.state = state;
     this.epoch = epoch;

@@ -10,7 +10,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Objects;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -41,6 +43,7 @@ public final class Feeds {
   private final Network network;
   private final Map<Path, Feed> feeds = new LinkedHashMap<>();
 
+  private final NavigableSet<Long> ends = new TreeSet<>();
   private boolean announced;
   private long helloBeat;
 
@@ -90,7 +93,8 @@ public final class Feeds {
                       subscription.epoch(),
                       message -> send(path, message),
                       () -> network.isCongested(path.via()),
-                      new LineWindow(() -> network.send(path.via(), new Message.Probe()))))
+                      new LineWindow(() -> network.send(path.via(), new Message.Probe())),
+                      ends))
           .onTry(
               subscription.next(),
               path.isDirect() || action == Message.Subscribe.Action.KEEP,
@@ -223,5 +227,6 @@ public final class Feeds {
   public void clear() {
     announced = false;
     feeds.clear();
+    ends.clear();
   }
 }

@@ -45,6 +45,8 @@ public final class LinkEncoder {
       return formatFor(relay.message());
     } else if (message instanceof Message.Catalog catalog) {
       return catalog.level().linkFormat();
+    } else if (message instanceof Message.Fed) {
+      return FeatureLevel.V15.linkFormat();
     }
     boolean isOfLevel9 =
         message instanceof Message.Envelope

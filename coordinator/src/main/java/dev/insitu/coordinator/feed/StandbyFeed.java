@@ -1,0 +1,34 @@
+package dev.insitu.coordinator.feed;
+
+import dev.insitu.coordinator.liveness.ClusterView;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.message.Message;
+
+/**
+ * One coordinator's ends of the way on which the standby team gets what the active one has read.
+ *
+ * <p>A feed may be late, and may lose or repeat reports, but it never splits or merges them. It
+ * holds nothing up in the active team, and asks the sites for nothing. A report that is a
+ * {@linkplain Message.Reports#greeting greeting} says that those before it can't be had.
+ */
+public interface StandbyFeed {
+  /** Takes what comes out of the feed at a site's gateway in the standby team. */
+  interface Outlet {
+    void take(SiteId site, Message.Stretch stretch);
+  }
+
+  /**
+   * In the active team: the gateway has passed this on to the owners. Reports without any number in
+   * them say that nothing more has come.
+   */
+  void publish(SiteId site, Message.Stretch stretch, long nowMs);
+
+  /** In the standby team: this coordinator lacks the site's reports from this one on. */
+  void rewind(SiteId site, long next, long nowMs);
+
+  /** Returns whether another coordinator's message was for the feed. */
+  boolean receive(Message message, long nowMs);
+
+  /** Sends what is due. Call it every few milliseconds. */
+  void poll(ClusterView view, long nowMs);
+}

@@ -1,0 +1,2 @@
+/** How the standby team gets the sites' reports. Start at {@link StandbyFeed}. */
+package dev.insitu.coordinator.feed;
