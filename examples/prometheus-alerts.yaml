@@ -18,6 +18,14 @@ groups:
         annotations:
           summary: No team of coordinators is active, so no alerts are raised. Sites go on saving.
 
+      # A new standby takes about a minute to copy, so planned work does not fire this.
+      - alert: InsituNoWarmStandby
+        expr: max(insitu_standby_wanted) == 1 and max(insitu_standby_warm) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: No standby is warm, so a coordinator's failure would make alerts late. 'insitu standby' says why.
+
       - alert: InsituRuleLags
         expr: max by (rule) (insitu_rule_lag_seconds) > 2
         for: 30s

@@ -30,6 +30,7 @@ import dev.insitu.cli.operations.LoginCommand;
 import dev.insitu.cli.operations.NodeCommand;
 import dev.insitu.cli.operations.ReplaceCommand;
 import dev.insitu.cli.operations.SiteCommand;
+import dev.insitu.cli.operations.StandbyCommand;
 import dev.insitu.cli.operations.StatusCommand;
 import dev.insitu.cli.operations.TokenCommand;
 import dev.insitu.cli.operations.UpgradeCommand;
@@ -55,6 +56,8 @@ import picocli.CommandLine.ScopeType;
     subcommands = {
       DemoCommand.class,
       StatusCommand.class,
+      StandbyCommand.class,
+      StandbyCommand.HandOver.class,
       CostsCommand.class,
       AlertsCommand.class,
       AlertCommand.class,

@@ -33,7 +33,7 @@ public final class Node implements AutoCloseable {
   private final FileChannel lock;
 
   /** Absent between two runs, and once the node is closed. */
-  private Optional<NodeRuntime> runtime = Optional.empty();
+  private volatile Optional<NodeRuntime> runtime = Optional.empty();
 
   private Node(NodeConfig config, Clock wall, FileChannel lock) {
     this.lock = lock;
@@ -135,6 +135,13 @@ public final class Node implements AutoCloseable {
   private void stop() {
     runtime.ifPresent(NodeRuntime::close);
     runtime = Optional.empty();
+  }
+
+  /** Hands its work to others before a planned stop. It takes three seconds at most. */
+  public void leave() {
+    if (!end.isDone()) {
+      runtime.ifPresent(running -> running.leave().join());
+    }
   }
 
   /** The present run, for tests. */

@@ -66,9 +66,12 @@ final class ConsoleRoutes {
             request.thread());
   }
 
-  private static void write(JsonGenerator json, long records, OverviewCollector.View view)
+  private void write(JsonGenerator json, long records, OverviewCollector.View view)
       throws IOException {
     json.writeStringField("active", view.team());
+    json.writeObjectFieldStart("standby");
+    StandbyRoutes.write(json, coordinator.standby().status());
+    json.writeEndObject();
     json.writeNumberField("records", records);
     json.writeArrayFieldStart("sites");
     for (Overview.Site site : view.overview().sites()) {

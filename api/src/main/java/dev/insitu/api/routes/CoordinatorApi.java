@@ -111,6 +111,8 @@ public interface CoordinatorApi extends NodeApi {
 
   BacktestsApi backtests();
 
+  StandbyApi standby();
+
   TableMemory tables();
 
   /** Refuses a rule that names a site which the cluster lacks. */

@@ -53,6 +53,7 @@ export function followHealth() {
 function showHealth() {
   showMachines(troubled ?? []);
   if (overview) showSites(overview.sites, troubled ?? [], !outage);
+  showTeams(outage ? undefined : overview);
   if (outage) return show(byId("health"), span("dot poor"), `Out of date: ${outage}`);
   if (!overview) return;
   const { sites } = overview;
@@ -62,10 +63,26 @@ function showHealth() {
     down.length > 0 && `${count(down.length, "machine")} down or not ready`,
     troubled?.length > down.length && `${count(troubled.length - down.length, "warning")}`,
     late.length > 0 && `${count(late.length, "rule")} late`,
+    lacksStandby(overview) && "no warm standby",
   ].filter(Boolean);
   const shade = heard < sites.length || worries.length > 0 ? "fair" : troubled ? "good" : "unknown";
   const rest = worries.length > 0 ? worries : [troubled ? "all machines ready" : "machines not checked yet"];
   show(byId("health"), span(`dot ${shade}`), [`${heard} of ${sites.length} sites reachable`, ...rest].join(" · "));
+}
+
+// An older coordinator says nothing of a standby.
+function lacksStandby({ standby }) {
+  return standby !== undefined && standby.state !== "warm" && standby.state !== "off";
+}
+
+function showTeams(known) {
+  const standby = known?.standby;
+  show(byId("teams"),
+    known !== undefined && html("li", { class: "row" }, span("", known.active), span("pill", "active")),
+    standby !== undefined && html("li", { class: "row" },
+      span("", standby.team ?? "no standby"),
+      span(lacksStandby(known) ? "pill pending" : "pill", standby.state.replace("_", "-")),
+      span("note whole", standby.detail)));
 }
 
 function showMachines(nodes) {

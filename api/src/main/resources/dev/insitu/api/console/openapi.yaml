@@ -825,6 +825,24 @@ paths:
                         action: {type: string}
                         detail: {type: string}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/standby:
+    get:
+      summary: Whether a standby team is warm, and how far it is behind
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200": {$ref: "#/components/responses/Standby"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/teams/{team}/hand-over:
+    post:
+      summary: Has the standby take over from this team, and answers once it has
+      description: It gets 409 with the reason, and changes nothing, unless the standby is warm. For a team that is not active it does nothing, so it is safe to repeat.
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters: [{name: team, in: path, required: true, schema: {type: string}}]
+      responses:
+        "200": {$ref: "#/components/responses/Standby"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/upgrade:
     get:
       summary: Each node's build, and the cluster's feature level
@@ -886,6 +904,9 @@ components:
   requestBodies:
     Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
   responses:
+    Standby:
+      description: What this coordinator has heard of the teams, up to a second ago.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Standby"}}}
     Put:
       description: The version with this text. The list of rules shows when it is live.
       content:
@@ -1355,11 +1376,23 @@ components:
               state: {enum: [ready, not_ready, no_answer]}
               detail: {type: string, description: Why it is not ready or needs attention.}
               note: {type: string, description: What is worth knowing and needs no attention.}
+    Standby:
+      type: object
+      required: [active, state, detail, joining]
+      properties:
+        active: {type: string, description: The team that evaluates keys.}
+        state: {enum: [warm, copying, behind, short_handed, missing, "off"], description: 'It is "off" with one team, and below feature level 15.'}
+        detail: {type: string, description: The state in words.}
+        team: {type: string, description: "The standby, if there is one."}
+        shards: {type: integer, description: How many of the 64 it holds.}
+        behind_ms: {type: integer, description: "How far it is behind the present, rounded down to half a second."}
+        joining: {type: array, items: {type: string}, description: "The members of those two teams that run, but have yet to take their shards."}
     Overview:
       type: object
-      required: [active, records, sites, traffic]
+      required: [active, standby, records, sites, traffic]
       properties:
         active: {type: string, description: The location of the coordinators that evaluate keys.}
+        standby: {$ref: "#/components/schemas/Standby"}
         records: {type: integer, description: The length of the alert log.}
         sites:
           type: array

@@ -61,6 +61,13 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   private final List<Command.Published> log = new CopyOnWriteArrayList<>();
   private CompletableFuture<Void> grown = new CompletableFuture<>();
 
+  final FakeStandby standby = new FakeStandby();
+
+  @Override
+  public StandbyApi standby() {
+    return standby;
+  }
+
   public synchronized void publish(List<? extends Command.Published> records) {
     log.addAll(records);
     grown.complete(null);

@@ -38,6 +38,8 @@ class OpenApiTest {
           "0",
           "{id}",
           "try",
+          "{team}",
+          "west",
           "{case}",
           "1");
 

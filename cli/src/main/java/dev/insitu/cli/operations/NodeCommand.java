@@ -34,14 +34,16 @@ public final class NodeCommand implements Callable<Integer> {
       description = "For tests: read the machine's clock so far ahead.")
   private long clockErrorMs;
 
-  /** A node survives being killed at any moment, so a signal needs no orderly way out. */
+  /** A node survives being killed at any moment, so a signal only lets it hand its work over. */
   @Override
   public Integer call() throws IOException {
     drawHashSecret();
     NodeConfig config = NodeConfig.read(file);
     Shards.useSecret(config.shardSecret());
     System.setErr(Redactor.around(System.err, config.secrets()));
-    start(config).end().join();
+    Node node = start(config);
+    Runtime.getRuntime().addShutdownHook(new Thread(node::leave, "leave"));
+    node.end().join();
     return 0;
   }
 

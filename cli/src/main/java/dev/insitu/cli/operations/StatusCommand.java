@@ -65,6 +65,9 @@ public final class StatusCommand implements Callable<Integer> {
     output.line(
         "%d of %d sites are reachable. The coordinators at %s are active."
             .formatted(reachable, status.get("sites").size(), status.get("active").asText()));
+    if (status.has("standby")) {
+      output.line(StandbyCommand.sentence(status.get("standby")));
+    }
     output.line("");
     List<List<String>> rows = new ArrayList<>();
     rows.add(List.of("SITE", "STATE", "READY", "LAG", "CLOCK", "EVENTS", "BYTES", "IF CENTRAL"));

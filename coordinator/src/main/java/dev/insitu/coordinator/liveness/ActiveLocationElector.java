@@ -25,6 +25,7 @@ final class ActiveLocationElector {
 
   private final Topology topology;
   private final int own;
+  private final Headway headway = new Headway();
 
   private long epoch;
   private int active = MemberStatus.NONE;
@@ -108,7 +109,7 @@ final class ActiveLocationElector {
       standby = Standby.NOBODY;
     }
     if (active == own && wantsStandby) {
-      chooseStandby(locations);
+      chooseStandby(locations, clusterMs);
     }
   }
 
@@ -122,6 +123,7 @@ final class ActiveLocationElector {
   /** Whether the standby is warm, and could stay active. */
   boolean isReady(List<Location> locations) {
     return standby.location() != MemberStatus.NONE
+        && locations.get(standby.location()).isStandbyIn(epoch)
         && locations.get(standby.location()).isWarm()
         && mayServe(locations.get(standby.location()), locations)
         && topology.isMajority(position -> locations.get(position).isAlive());
@@ -150,19 +152,24 @@ final class ActiveLocationElector {
   }
 
   /**
-   * The standby stays for as long as it is alive and no other is sounder. A new one is the team
-   * that holds most, which after a promotion is the demoted one.
+   * The standby stays unless it dies, another is sounder, or it makes no headway. A new one is the
+   * team that holds most, which after a promotion is the demoted one.
    */
-  private void chooseStandby(List<Location> locations) {
+  private void chooseStandby(List<Location> locations, long clusterMs) {
+    int present = standby.location();
+    boolean stays =
+        present != MemberStatus.NONE
+            && !headway.isStuck(locations.get(own), locations.get(present), clusterMs);
     int chosen =
         best(
                 locations,
-                Comparator.comparing((Location it) -> it.position() == standby.location())
-                    .thenComparingInt(Location::heldShards))
+                Comparator.comparing((Location it) -> (it.position() == present) == stays)
+                    .thenComparingInt(it -> Long.bitCount(it.held())))
             .map(Location::position)
             .orElse(MemberStatus.NONE);
-    if (chosen != standby.location()) {
+    if (chosen != present) {
       standby = new Standby(standby.turn() + 1, chosen);
+      headway.restart(clusterMs);
     }
   }
 

@@ -41,19 +41,19 @@ record Location(int position, List<MemberStatus> members) {
     return first == null ? "" : first.node();
   }
 
-  /** How many shards are held by the members that own them now. */
-  int heldShards() {
-    int held = 0;
+  /** The {@link Shards} that are held by the members that own them now. */
+  long held() {
+    long held = Shards.NONE;
     for (int shard = 0; shard < Shards.COUNT; shard++) {
       MemberStatus owner = preferredFor(shard);
-      held += owner != null && Shards.contains(owner.holding().shards(), shard) ? 1 : 0;
+      held |= owner == null ? Shards.NONE : owner.holding().shards() & Shards.only(shard);
     }
     return held;
   }
 
   /** Whether it has nothing to load. A member that comes or goes ends that. */
   boolean isWhole() {
-    return heldShards() == Shards.COUNT;
+    return held() == Shards.ALL;
   }
 
   /** Whether it is whole, and no owner in it is far behind. */
@@ -67,6 +67,10 @@ record Location(int position, List<MemberStatus> members) {
   /** Whether its first member says that it is the standby. */
   boolean isStandby() {
     return isAlive() && members.get(0).standby().location() == position;
+  }
+
+  boolean isStandbyIn(long epoch) {
+    return isStandby() && members.get(0).epoch() == epoch;
   }
 
   private @Nullable MemberStatus preferredFor(int item) {

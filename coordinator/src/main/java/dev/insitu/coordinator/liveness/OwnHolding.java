@@ -14,11 +14,19 @@ final class OwnHolding {
 
   private record Report(long shards, long readMs) {}
 
+  private record Request(long epoch, long atMs) {}
+
   private volatile Report report = new Report(Shards.NONE, Time.MIN_TIME);
   private volatile boolean isLeaving;
-  private volatile long epochToEnd = -1;
+  private volatile Request handover = new Request(0, Time.MIN_TIME);
 
   private long held = Shards.NONE;
+
+  /**
+   * Its shards that the active team has said that it holds. A copy can overtake that word, and the
+   * standby would then be promoted for a load that is over.
+   */
+  private long vouched = Shards.NONE;
 
   void report(long shards, long readMs) {
     report = new Report(shards, readMs);
@@ -28,12 +36,12 @@ final class OwnHolding {
     isLeaving = true;
   }
 
-  void askHandover(long epoch) {
-    epochToEnd = epoch;
+  void askHandover(long epoch, long clusterMs) {
+    handover = new Request(epoch, clusterMs);
   }
 
-  void withdrawHandover() {
-    epochToEnd = -1;
+  void vouch(ClusterView view, long heldByActive) {
+    vouched = view.work().owned() & (vouched | held | heldByActive);
   }
 
   /**
@@ -42,13 +50,16 @@ final class OwnHolding {
    */
   Holding status(ClusterView view, long epoch, long clusterMs) {
     Report latest = report;
-    held = view.work().owned() & (view.isStandby() ? latest.shards() : latest.shards() | held);
+    Request asked = handover;
+    held =
+        view.work().owned()
+            & (view.isStandby() ? latest.shards() & vouched : latest.shards() | held);
     long behindMs =
         view.isStandby() && held != Shards.NONE ? Math.max(0, clusterMs - latest.readMs()) : 0;
     return new Holding(
         isLeaving ? Shards.NONE : held,
         behindMs - behindMs % (Timeouts.ALERT_DEADLINE_MS / 4),
         behindMs <= MOST_BEHIND_MS + view.slackMs(),
-        epochToEnd == epoch);
+        asked.epoch() == epoch && Math.abs(clusterMs - asked.atMs()) < Timeouts.HANDOVER_MS);
   }
 }

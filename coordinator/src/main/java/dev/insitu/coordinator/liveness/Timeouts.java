@@ -29,6 +29,9 @@ public final class Timeouts {
   /** A voter that has not heard the alert log's leader for so long says that it can't commit. */
   public static final long LOG_SILENCE_MS = 750;
 
+  /** A request for a handover lapses after this long. */
+  public static final long HANDOVER_MS = ALERT_DEADLINE_MS;
+
   /** A location that is not active has nothing urgent to say, and speaks only so often. */
   static final long IDLE_INTERVAL_MS = ALERT_DEADLINE_MS / 2;
 

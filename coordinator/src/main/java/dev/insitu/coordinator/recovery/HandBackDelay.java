@@ -8,7 +8,8 @@ import dev.insitu.protocol.clock.Time;
 /**
  * Keeps a coordinator that has just started from taking shards back in a storm. That would be a
  * takeover like any other, and make alerts late that its teammates raise on time. It joins at once
- * if a further member is missing.
+ * if a further member is missing, if its team is not the active one, or if a warm standby takes
+ * over when it does.
  */
 public final class HandBackDelay {
   /** From about so many on, a load's lookups are rationed. */
@@ -28,7 +29,8 @@ public final class HandBackDelay {
       LivenessTracker liveness, AlertLogStateMachine log, long nowMs, long monotonicMs) {
     Assignment serving = liveness.view().assignment();
     if (liveness.isFit()
-        || !serving.isServing()
+        || !liveness.isOwnLocationServing()
+        || liveness.standby().isWarm()
         || serving.members().size() + 1
             < liveness.topology().teams().get(serving.activeLocation()).members().size()) {
       startedMs = Time.MAX_TIME;

@@ -174,8 +174,8 @@ final class Samples {
         new MemberStatus.Ingress(number(), texts(), texts(), texts()),
         texts(),
         flag(),
-        MemberStatus.Standby.NOBODY,
-        MemberStatus.Holding.NOTHING);
+        new MemberStatus.Standby(integer(), integer()),
+        new MemberStatus.Holding(number(), number(), flag(), flag()));
   }
 
   private Message scan() {

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Joins a {@link Coordinator} to the alert log, its links and its clients. */
@@ -92,6 +93,11 @@ public final class CoordinatorNode implements Role {
   @Override
   public ReplicatedLog openLog() throws IOException {
     return logService.openLog(() -> coordinator.liveness().view().assignment().logVoter());
+  }
+
+  @Override
+  public CompletableFuture<?> leave() {
+    return service.standby().leave();
   }
 
   @Override

@@ -95,6 +95,7 @@ final class CoordinatorService implements CoordinatorApi {
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
+  private final StandbyService standby;
 
   CoordinatorService(
       NodeRuntime runtime,
@@ -116,6 +117,7 @@ final class CoordinatorService implements CoordinatorApi {
         new BacktestService(
             runtime, tables, () -> Set.copyOf(coordinator.liveness().view().unheard()));
 
+    standby = new StandbyService(runtime, coordinator.liveness());
     audit = new AuditService(runtime, logService.state());
     ChangeService changes = new ChangeService(runtime, logService.state(), audit);
     tokens = new TokenService(runtime, logService.state(), changes);
@@ -188,6 +190,7 @@ final class CoordinatorService implements CoordinatorApi {
       audit.poll();
     }
     overviews.poll(runtime.nowMs());
+    standby.logChange();
   }
 
   void close() {
@@ -273,6 +276,11 @@ final class CoordinatorService implements CoordinatorApi {
   @Override
   public TokensApi tokens() {
     return tokens;
+  }
+
+  @Override
+  public StandbyService standby() {
+    return standby;
   }
 
   @Override

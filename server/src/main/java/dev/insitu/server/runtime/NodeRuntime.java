@@ -337,6 +337,11 @@ public final class NodeRuntime implements AutoCloseable {
     }
   }
 
+  /** See {@link Role#leave}. */
+  public CompletableFuture<?> leave() {
+    return role.leave();
+  }
+
   public CompletableFuture<HealthCollector.Report> askAllNodes() {
     return forClient(
         core.ask(() -> healthCollector.ask(monotonicMs())).thenCompose(report -> report),

@@ -8,6 +8,7 @@ import dev.insitu.replication.ReplicatedLog;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What makes a {@link NodeRuntime} a site's member or a coordinator. It runs on the core thread.
@@ -54,6 +55,11 @@ public interface Role {
   /** What an operator may want to know although it needs no attention, or an empty text. */
   default String note() {
     return "";
+  }
+
+  /** Hands its work to others before a planned stop, in bounded time. Any thread may call it. */
+  default CompletableFuture<?> leave() {
+    return CompletableFuture.completedFuture(true);
   }
 
   /** Called once the core thread has ended. */

@@ -1,0 +1,87 @@
+package dev.insitu.coordinator.liveness;
+
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.MemberStatus;
+import java.util.List;
+
+/**
+ * What operators are told of the standby, from one coordinator's heartbeats.
+ *
+ * @param active the name of the active team, or empty while none serves
+ * @param team that of the standby, or empty
+ * @param shards how many of them it holds
+ * @param behindMs how far its slowest member is behind the present, in steps of half a second
+ * @param joining the members of those two teams that run, but have yet to take their shards
+ */
+public record StandbyStatus(
+    State state, String active, String team, int shards, long behindMs, List<String> joining) {
+  public static final StandbyStatus OFF = new StandbyStatus(State.OFF, "", "", 0, 0, List.of());
+
+  /** Only a warm standby is promoted while the active team lives. */
+  public enum State {
+    OFF,
+    MISSING,
+    COPYING,
+    BEHIND,
+    SHORT_HANDED,
+    WARM
+  }
+
+  static StandbyStatus of(
+      Topology topology,
+      boolean isWanted,
+      List<List<MemberStatus>> heard,
+      List<Location> locations,
+      ActiveLocationElector elector) {
+    List<Topology.Group> teams = topology.teams();
+    String active = elector.isServing(locations) ? teams.get(elector.active()).name() : "";
+    int position = elector.standby().location();
+    if (position == MemberStatus.NONE || !locations.get(position).isStandbyIn(elector.epoch())) {
+      State state = isWanted && teams.size() > 1 ? State.MISSING : State.OFF;
+      return new StandbyStatus(state, active, "", 0, 0, List.of());
+    }
+    Location standby = locations.get(position);
+    return new StandbyStatus(
+        stateOf(standby, elector.isReady(locations)),
+        active,
+        teams.get(position).name(),
+        Long.bitCount(standby.held()),
+        standby.members().stream().mapToLong(it -> it.holding().behindMs()).max().orElse(0),
+        heard.stream()
+            .flatMap(List::stream)
+            .filter(member -> !member.fit())
+            .map(MemberStatus::node)
+            .filter(it -> List.of(position, elector.active()).contains(Topology.indexOf(teams, it)))
+            .toList());
+  }
+
+  private static State stateOf(Location standby, boolean isReady) {
+    if (isReady) {
+      return State.WARM;
+    } else if (!standby.isWhole()) {
+      return State.COPYING;
+    }
+    return standby.isWarm() ? State.SHORT_HANDED : State.BEHIND;
+  }
+
+  public boolean isWarm() {
+    return state == State.WARM;
+  }
+
+  /** The state in a sentence, without a capital or a full stop. */
+  public String detail() {
+    return switch (state) {
+      case OFF -> "there is no standby, which takes a second team and feature level 15";
+      case MISSING -> "there is no standby, as no other team answers";
+      case COPYING ->
+          "the standby at %s is not warm, as it has copied %d of %d shards"
+              .formatted(team, shards, Shards.COUNT);
+      case BEHIND ->
+          "the standby at %s is not warm, as it is %,d ms behind".formatted(team, behindMs);
+      case SHORT_HANDED ->
+          "the standby at %s can't take over, as too many coordinators are down".formatted(team);
+      case WARM -> "the standby at %s is warm, and %,d ms behind".formatted(team, behindMs);
+    };
+  }
+}

@@ -1,0 +1,256 @@
+package dev.insitu.coordinator.liveness;
+
+import static dev.insitu.coordinator.liveness.Teams.LOAD_MS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.coordinator.liveness.StandbyStatus.State;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Who is the standby, and when it is promoted. Team a starts as the active one. */
+class PromotionTest {
+  private static final long SETTLED_MS = 4 * LOAD_MS;
+
+  /** The session timeout, a heartbeat's way, and a few polls. */
+  private static final long PROMOTED_MS = 550;
+
+  private Teams teams = new Teams(3, 3, true);
+
+  @ParameterizedTest
+  @CsvSource({"3, 3", "3, 1", "2, 3", "2, 2", "5, 2"})
+  void theNextTeamBecomesTheStandbyAndNoCopyMovesTheWork(int count, int size) {
+    teams = new Teams(count, size, true);
+    teams.pass(3 * Timeouts.LONG_OUTAGE_MS);
+    assertSettled("b", "a");
+    assertThat(teams.tracker("b0").standby().behindMs()).isEqualTo(500);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, a0", "3, a1", "3, a2", "2, a0", "2, a2", "5, a1"})
+  void aDeathPromotesTheStandbyAndTheSurvivorsKeepTheirShards(int count, String victim) {
+    teams = new Teams(count, 3, true);
+    teams.kill(victim);
+    teams.pass(PROMOTED_MS);
+    assertThat(teams.turns).containsExactly("a", "b");
+
+    teams.pass(LOAD_MS / 2);
+    assertThat(teams.tracker("b0").standby().shards()).isBetween(42, 43);
+    teams.pass(SETTLED_MS);
+    teams.start(victim);
+    teams.pass(SETTLED_MS);
+    assertSettled("a", "a", "b");
+    assertThat(teams.loads).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void theStandbySucceedsALostLocationThoughAnotherIsNextInTurn(int size) {
+    teams = new Teams(3, size, true);
+    List<String> second = teams.topology.teams().get(1).members();
+    teams.kill("b");
+    teams.pass(SETTLED_MS);
+    second.forEach(teams::start);
+    teams.pass(SETTLED_MS);
+    assertSettled("c", "a");
+
+    teams.kill("a");
+    teams.pass(PROMOTED_MS);
+    assertThat(teams.turns).containsExactly("a", "c");
+    teams.pass(SETTLED_MS);
+    assertSettled("b", "a", "c");
+    assertThat(teams.loads).isZero();
+  }
+
+  @Test
+  void aPauseMovesTheWorkOnce() {
+    teams.paused.add("a1");
+    teams.pass(1_500);
+    teams.paused.clear();
+    teams.pass(SETTLED_MS);
+    assertSettled("a", "a", "b");
+    assertThat(teams.loads).isZero();
+  }
+
+  @Test
+  void aBrokenLinkBetweenTeammatesMovesTheWorkOnce() {
+    teams.loses = (from, to) -> (from + to).matches("a1a2|a2a1");
+    teams.pass(SETTLED_MS);
+    teams.loses = (from, to) -> false;
+    teams.pass(SETTLED_MS);
+    assertSettled("a", "a", "b");
+    assertThat(teams.loads).isZero();
+  }
+
+  @Test
+  void aStandbyThatIsCopyingIsNotPromotedAndOnlyTheDeadMembersShardsMove() {
+    teams.kill("b1");
+    teams.pass(1_000);
+    assertThat(teams.tracker("a0").standby().state()).isEqualTo(State.COPYING);
+    teams.starved.addAll(List.of("b0", "b2"));
+    teams.kill("a1");
+    teams.pass(LOAD_MS + 1_000);
+    teams.starved.clear();
+    teams.pass(SETTLED_MS);
+    assertSettled("b", "a");
+    assertThat(teams.loads).isEqualTo(2);
+  }
+
+  @Test
+  void aStandbyThatIsBehindIsPromotedOnlyOnceItHasCaughtUp() {
+    teams.lagMs = 20_000;
+    teams.pass(200);
+    assertThat(teams.tracker("c0").standby().detail()).contains("20,000 ms behind");
+    teams.kill("a1");
+    teams.pass(LOAD_MS / 2);
+    assertThat(teams.turns).containsExactly("a");
+
+    teams.lagMs = 600;
+    teams.pass(SETTLED_MS);
+    assertSettled("a", "a", "b");
+  }
+
+  @Test
+  void aMemberThatReturnsToTheActiveTeamMakesNothingCold() {
+    teams.kill("a1");
+    teams.pass(SETTLED_MS);
+    teams.kill("b1");
+    teams.pass(SETTLED_MS);
+    teams.start("a1");
+    teams.pass(SETTLED_MS);
+    assertSettled("a", "a", "b", "a", "b");
+    assertThat(teams.loads).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a0", "a2", "b1", "c2"})
+  void anyCoordinatorCanAskForOneHandover(String asker) {
+    LivenessTracker tracker = teams.tracker(asker);
+    tracker.askHandover(tracker.view().assignment().epoch(), teams.nowMs);
+    teams.pass(PROMOTED_MS);
+    assertSettled("a", "a", "b");
+    teams.pass(SETTLED_MS);
+    assertSettled("a", "a", "b");
+  }
+
+  @Test
+  void aRequestThatFindsNoWarmStandbyLapses() {
+    teams.lagMs = 20_000;
+    teams.pass(200);
+    teams.tracker("a0").askHandover(teams.tracker("a0").view().assignment().epoch(), teams.nowMs);
+    teams.pass(Timeouts.HANDOVER_MS + 200);
+    teams.lagMs = 600;
+    teams.pass(SETTLED_MS);
+    assertSettled("b", "a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, c", "3, a"})
+  void aMemberThatIsToStopHandsOverFirst(int size, String nextStandby) {
+    teams = new Teams(3, size, true);
+    teams.tracker("a0").leave();
+    teams.pass(Timeouts.ROUND_TRIP_MS);
+    assertThat(teams.tracker("a0").view().assignment().active()).isFalse();
+    teams.kill("a0");
+    teams.pass(SETTLED_MS);
+    assertSettled(nextStandby, "a", "b");
+    assertThat(teams.loads).isZero();
+  }
+
+  @Test
+  void aStandbyThatHasLostTwoMembersGivesWayToASoundTeam() {
+    teams.kill("b1");
+    teams.kill("b2");
+    teams.pass(SETTLED_MS);
+    assertSettled("c", "a");
+  }
+
+  @Test
+  void aShortHandedStandbyIsNotPromotedOnlyToYieldAgain() {
+    teams = new Teams(2, 3, true);
+    teams.kill("b1");
+    teams.kill("b2");
+    teams.pass(SETTLED_MS);
+    teams.kill("a2");
+    teams.pass(SETTLED_MS);
+    assertThat(teams.turns).containsExactly("a");
+    assertThat(teams.tracker("a0").standby().state()).isEqualTo(State.SHORT_HANDED);
+  }
+
+  @Test
+  void aStandbyThatNeverGetsWarmIsReplaced() {
+    teams.starved.add("b1");
+    teams.start("b1");
+    teams.pass(Timeouts.LONG_OUTAGE_MS);
+    assertThat(teams.tracker("a0").standby().team()).isEqualTo("b");
+    teams.pass(SETTLED_MS);
+    assertSettled("c", "a");
+  }
+
+  @Test
+  void aLostStandbyIsNotShownAsWarm() {
+    teams = new Teams(2, 3, true);
+    teams.kill("b");
+    teams.pass(HeartbeatTable.IDLE_TIMEOUT_MS + 200);
+    assertThat(teams.tracker("a0").standby().state()).isEqualTo(State.MISSING);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, true", "3, false"})
+  void withoutAStandbyOnlyTheDeadMembersShardsMove(int count, boolean isWanted) {
+    teams = new Teams(count, 3, isWanted);
+    teams.kill("a1");
+    teams.pass(SETTLED_MS);
+    assertThat(teams.turns).containsExactly("a");
+    assertThat(teams.loads).isEqualTo(2);
+    assertThat(teams.tracker("a0").standby().state()).isEqualTo(State.OFF);
+  }
+
+  @Test
+  void afterAnyFaultsAllAgreeOnAWarmStandbyAndTheWorkHasMovedAtMostOnceForEach() {
+    IntStream.range(0, 12).forEach(seed -> suffer(new Random(seed)));
+  }
+
+  private void suffer(Random random) {
+    teams = new Teams(2 + random.nextInt(2), 2 + random.nextInt(2), true);
+    List<String> all = teams.topology.coordinators();
+    int changes = 12;
+    for (int change = 0; change < changes; change++) {
+      String node = all.get(random.nextInt(all.size()));
+      if (!teams.running.containsKey(node)) {
+        teams.start(node);
+      } else if (!teams.paused.remove(node)) {
+        if (random.nextBoolean()) {
+          teams.kill(node);
+        } else {
+          teams.paused.add(node);
+        }
+      }
+      teams.pass(random.nextInt(random.nextBoolean() ? 600 : 6_000));
+    }
+    assertThat(teams.turns.size() - 1).isLessThanOrEqualTo(changes);
+    teams.paused.clear();
+    all.stream().filter(node -> !teams.running.containsKey(node)).forEach(teams::start);
+    teams.pass(SETTLED_MS);
+    String[] turns = teams.turns.toArray(String[]::new);
+    teams.pass(SETTLED_MS);
+    assertSettled(teams.tracker("a0").standby().team(), turns);
+  }
+
+  private void assertSettled(String standby, String... turns) {
+    assertThat(teams.turns).containsExactly(turns);
+    assertThat(teams.running)
+        .allSatisfy(
+            (node, member) -> {
+              StandbyStatus status = member.tracker.standby();
+              assertThat(status.active()).isEqualTo(turns[turns.length - 1]);
+              assertThat(status.team()).isEqualTo(standby);
+              assertThat(status.state()).isEqualTo(State.WARM);
+              assertThat(member.tracker.view().isStandby()).isEqualTo(node.startsWith(standby));
+            });
+  }
+}
