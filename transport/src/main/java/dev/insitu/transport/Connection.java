@@ -76,6 +76,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
   // Made on first use, since most links are spares and these hold adaptive models.
   private final LinkContext linkContext = new LinkContext();
   private @Nullable LinkEncoder encoder;
+
+  /** The message that the encoder is at. A standby's feed counts as one kind, whatever it holds. */
+  private Message encoded = new Message.Hello();
+
   private @Nullable LinkDecoder decoder;
 
   /**
@@ -323,10 +327,11 @@ final class Connection extends ChannelInboundHandlerAdapter {
               identified().distant ? linkContext : new LinkContext(),
               (record, lane, rule, bytes) -> {
                 counters.byRule().encoded(record, lane, rule, bytes);
-                counters.byKind().add(record, bytes);
+                counters.byKind().add(encoded instanceof Message.Fed ? encoded : record, bytes);
               });
     }
     byte[] payload;
+    encoded = message;
     try {
       payload = sendsBundles() ? TeamBundles.encode(message, encoder) : encoder.encode(message);
       WireException.require(payload.length <= Frames.LIMIT_BYTES, "the message is too long");

@@ -21,6 +21,19 @@ public record Metrics(List<String> lines) {
     return sum("insitu_coordinator_active") > 0;
   }
 
+  public boolean isStandby() {
+    return coordinatorGauge("standby") > 0;
+  }
+
+  public boolean wantsStandby() {
+    return exactSum("insitu_standby_wanted ") > 0;
+  }
+
+  /** Whether a coordinator knows of a standby team that could take over without loading a key. */
+  public boolean knowsWarmStandby() {
+    return exactSum("insitu_standby_warm ") > 0;
+  }
+
   /** One of a coordinator's own gauges, such as {@code open_keys}. */
   public double coordinatorGauge(String name) {
     return exactSum("insitu_coordinator_" + name + " ");

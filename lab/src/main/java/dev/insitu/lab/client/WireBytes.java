@@ -1,5 +1,6 @@
 package dev.insitu.lab.client;
 
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.codec.link.KindBytes;
 import java.util.HashMap;
 import java.util.Locale;
@@ -20,13 +21,13 @@ public record WireBytes(
     return describe(betweenLocations, true);
   }
 
-  private String describe(long wireBytes, boolean ofLog) {
+  private String describe(long wireBytes, boolean ofLocations) {
     Map<String, Long> parts = new HashMap<>(payloads);
     parts
         .entrySet()
         .removeIf(
             part ->
-                part.getKey().startsWith(KindBytes.OF_LOG) != ofLog
+                isBetweenLocations(part.getKey()) != ofLocations
                     || per1000(part.getValue()) < LEAST_SHOWN);
     parts.put("headers", wireBytes - parts.values().stream().reduce(0L, Long::sum));
     return parts.entrySet().stream()
@@ -40,6 +41,10 @@ public record WireBytes(
                     per1000(part.getValue())))
         .collect(
             Collectors.joining(", ", String.format(Locale.ROOT, "%.1f: ", per1000(wireBytes)), ""));
+  }
+
+  private static boolean isBetweenLocations(String kind) {
+    return kind.startsWith(KindBytes.OF_LOG) || kind.equals(Message.Fed.class.getSimpleName());
   }
 
   private double per1000(long bytes) {

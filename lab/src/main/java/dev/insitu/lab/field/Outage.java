@@ -1,5 +1,6 @@
 package dev.insitu.lab.field;
 
+import java.util.Comparator;
 import dev.insitu.lab.client.Client;
 import dev.insitu.lab.client.Metrics;
 import dev.insitu.lab.cluster.LocalNode;
@@ -28,7 +29,7 @@ public record Outage(boolean pause, Victim victim, String site, long atMs, long 
     /** All members of the active location. */
     ACTIVE_LOCATION,
     LOG_LEADER,
-    /** The member of another location that is ready to take over the most shards. */
+    /** A member of the standby team, or else of any team that is not active. */
     STANDBY
   }
 
@@ -81,7 +82,10 @@ public record Outage(boolean pause, Victim victim, String site, long atMs, long 
       case ACTIVE_FIRST -> all.stream().filter(isActive).limit(1);
       case ACTIVE_LAST -> all.stream().filter(isActive).reduce((earlier, later) -> later).stream();
       case ACTIVE_LOCATION -> all.stream().filter(isActive);
-      case STANDBY -> all.stream().filter(isActive.negate()).limit(1);
+      case STANDBY -> all.stream()
+              .filter(isActive.negate())
+              .sorted(Comparator.comparing(it -> !it.metrics().isStandby()))
+              .limit(1);
     };
   }
 

@@ -15,19 +15,20 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The coordinators' processes: starts them, takes them out, and keeps the active ones on the cores
- * that are reserved for them. Safe for concurrent use.
+ * The coordinators' processes: starts them, takes them out, and keeps the active team and the standby
+ * on the cores that are reserved for them. Safe for concurrent use.
  */
 final class Coordinators {
   private static final long EXIT_LIMIT_MS = 10_000;
 
   final List<LocalNode> nodes;
+  final TeamCores teams;
+  final Cores cores;
 
   private final LocalCluster cluster;
   private final RigSpec.Machines machines;
-  private final Cores cores;
   private final Map<String, Daemon> processes = new ConcurrentHashMap<>();
-  private final Map<Long, Cores.Share> shares = new ConcurrentHashMap<>();
+  private final Map<Long, List<Integer>> shares = new ConcurrentHashMap<>();
   private final Set<String> out = ConcurrentHashMap.newKeySet();
 
   Coordinators(LocalCluster cluster, RigSpec.Machines machines, Cores cores) throws IOException {
@@ -35,6 +36,7 @@ final class Coordinators {
     this.cluster = cluster;
     this.machines = machines;
     this.cores = cores;
+    this.teams = new TeamCores(cores.reserved());
   }
 
   void start(LocalNode node) throws IOException {
@@ -67,8 +69,8 @@ final class Coordinators {
     return process.isRunning() || isOut(node) ? Optional.empty() : Optional.of(process.lastWords());
   }
 
-  void confine(LocalNode node, Cores.Share share) throws IOException, InterruptedException {
-    if (shares.put(pid(node), share) != share) {
+  void confine(LocalNode node, List<Integer> share) throws IOException, InterruptedException {
+    if (!share.equals(shares.put(pid(node), share))) {
       cores.confine(pid(node), share);
     }
   }
@@ -77,12 +79,13 @@ final class Coordinators {
   void takeOut(List<LocalNode> victims, boolean pause) throws IOException {
     victims.forEach(victim -> out.add(victim.name()));
     Daemon.signal(pause ? "STOP" : "KILL", victims.stream().map(this::process).toList());
+    victims.forEach(victim -> teams.setRole(victim, TeamCores.Role.NONE));
   }
 
   void bringBack(List<LocalNode> victims, boolean paused) throws IOException, InterruptedException {
     for (LocalNode victim : victims) {
       if (paused) {
-        confine(victim, Cores.Share.SHARED);
+        confine(victim, cores.shared());
         process(victim).signal("CONT");
       } else {
         start(victim);

@@ -15,6 +15,7 @@ final class Findings {
     HEALTHY_SITE_NAMED,
     SLOW_PENDING_LIST,
     SLOW_LOAD,
+    COLD_STANDBY,
     LIVE_LOCATION_REPLACED,
     GAP,
     CRASH

@@ -110,13 +110,14 @@ public final class Rig implements AutoCloseable {
     out.accept(
         String.format(
             Locale.ROOT,
-            "# %d sites, %,d phones, seed %d; 3 x %d coordinators of %,d MB, the active ones on %d cores; files in %s",
+            "# %d sites, %,d phones, seed %d; 3 x %d coordinators of %,d MB, the active ones on %d cores, the standby on %s; files in %s",
             calls.sites(),
             calls.phones(),
             calls.seed(),
             spec.machines().members(),
             spec.machines().heapMb(),
             spec.machines().coordinatorCores(),
+            cores.reserved().size() > 1 ? "as many" : "those of the sites",
             folder));
     for (LocalNode node : coordinators.nodes) {
       coordinators.start(node);
@@ -133,7 +134,7 @@ public final class Rig implements AutoCloseable {
             "only %d sites got ready; %s has the logs".formatted(readySites.get(), folder));
       }
     }
-    cores.confine(cluster.networkPid(), Cores.Share.SHARED);
+    cores.confine(cluster.networkPid(), cores.shared());
   }
 
   /** A coordinator compiles its code just after it starts, which would take the sites' cores. */

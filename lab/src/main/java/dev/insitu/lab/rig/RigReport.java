@@ -29,6 +29,7 @@ public final class RigReport {
       int unseenMatches,
       Set<String> namedSites,
       List<RigSpec.Span> loads,
+      List<RigSpec.Span> warmings,
       List<String> seenFailures,
       KeySample.Verdict verdict) {
     List<Row> rows =
@@ -47,13 +48,8 @@ public final class RigReport {
         delays(verdict.delays().stream().map(Checker.Delay::latencyMs).toList()));
     add("first page of the pending list: at most %,d ms", highest(rows, Row::pendingMs));
     add("healthy sites named: %d %s", namedSites.size(), namedSites.stream().limit(10).toList());
-    for (RigSpec.Span load : loads) {
-      String took =
-          load.untilMs() == Time.MAX_TIME
-              ? "never ended"
-              : "took %,d ms".formatted(load.untilMs() - load.fromMs());
-      add("the load from second %d %s", (load.fromMs() - timetable.startMs()) / 1000, took);
-    }
+    loads.forEach(load -> describe("the load", load, timetable));
+    warmings.forEach(warming -> describe("the warming of a standby", warming, timetable));
     long lagMs = highest(rows, Row::lagMs);
     add(
         "the sites and the network lagged by at most %,d ms%s",
@@ -71,6 +67,14 @@ public final class RigReport {
                 failures.add(
                     "%d in the sample, such as %s"
                         .formatted(alike.size(), alike.subList(0, Math.min(SHOWN, alike.size())))));
+  }
+
+  private void describe(String what, RigSpec.Span span, Timetable timetable) {
+    String took =
+        span.untilMs() == Time.MAX_TIME
+            ? "never ended"
+            : "took %,d ms".formatted(span.untilMs() - span.fromMs());
+    add("%s from second %d %s", what, (span.fromMs() - timetable.startMs()) / 1000, took);
   }
 
   private void describeCosts(List<Row> rows) {
@@ -95,6 +99,7 @@ public final class RigReport {
         processorSeconds,
         processorSeconds / seconds,
         highest(rows, row -> row.gauges().heapBytes()) >> 20);
+    add("the standby: %.2f cores", sum(rows, row -> row.spent().standbyMs()) / 1e3 / seconds);
   }
 
   private static String delays(List<Long> delaysMs) {

@@ -21,7 +21,7 @@ record Row(
     int overdue,
     long pendingMs) {
   private static final String FORMAT =
-      "%6s %8s %7s %7s %7s %8s %7s | %5s %6s %8s %7s %6s %7s %7s | %6s %6s %7s %7s %7s | %6s %7s %5s";
+      "%6s %8s %7s %7s %7s %8s %7s | %5s %7s %6s %8s %7s %6s %7s %7s | %6s %6s %7s %7s %7s | %6s %7s %5s";
 
   static final String HEADER =
       FORMAT.formatted(
@@ -33,6 +33,7 @@ record Row(
           "restat/s",
           "B/1000",
           "cores",
+          "standby",
           "heapMB",
           "keys",
           "open",
@@ -52,7 +53,8 @@ record Row(
    * What was used.
    *
    * @param coordinatorMs the processor time of the active coordinators, without their compilers
-   * @param otherMs that of those, the other locations, the sites and the network
+   * @param standbyMs the same of the standby, if it has cores of its own
+   * @param otherMs that of the compilers, the other locations, the sites and the network
    * @param foreignMs that of all other programs on the same cores
    */
   record Spent(
@@ -60,6 +62,7 @@ record Row(
       long wireBytes,
       long lineBytes,
       long coordinatorMs,
+      long standbyMs,
       long otherMs,
       long foreignMs,
       long networkLagMs) {}
@@ -86,6 +89,7 @@ record Row(
             ? "-"
             : 1000 * spent.wireBytes() / news.get(SiteNews.Count.EVENTS),
         cores(spent.coordinatorMs()),
+        cores(spent.standbyMs()),
         gauges.heapBytes() >> 20,
         gauges.keys(),
         gauges.openKeys(),

@@ -25,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class Scoreboard {
   private static final long PENDING_LIMIT_MS = 1_000;
   private static final long LOAD_LIMIT_MS = 30_000;
+  private static final long WARMING_LIMIT_MS = 60_000;
 
   private final Timetable timetable;
   private final List<Fault> faults;
@@ -36,6 +37,7 @@ final class Scoreboard {
   private final Map<LocalNode, Map<String, Long>> payloadBytes = new HashMap<>();
   private final Set<String> namedSites = new TreeSet<>();
   private final List<RigSpec.Span> loads = new ArrayList<>();
+  private final List<RigSpec.Span> warmings = new ArrayList<>();
   private SiteNews news = SiteNews.none();
   private boolean watching = true;
   private int timedMatches;
@@ -43,6 +45,7 @@ final class Scoreboard {
   private @Nullable LocalNode askedForPending;
   private long pendingAskedMs;
   private long loadingSinceMs = Time.MAX_TIME;
+  private long coldSinceMs = Time.MAX_TIME;
   private String activeLocation = "";
 
   Scoreboard(Timetable timetable, Findings findings) {
@@ -137,6 +140,7 @@ final class Scoreboard {
     }
     if (nowMs >= timetable.startMs()) {
       judgeLoad(nowMs);
+      judgeStandby(nowMs);
       judgeLocation(nowMs);
     }
   }
@@ -164,6 +168,22 @@ final class Scoreboard {
       findings.note(
           "all shards are loaded, after %.1f s".formatted((nowMs - loadingSinceMs) / 1e3));
       loadingSinceMs = Time.MAX_TIME;
+    }
+  }
+
+  /** A build that has no standby is not blamed for that. */
+  private void judgeStandby(long nowMs) {
+    if (readings.values().stream().anyMatch(Metrics::knowsWarmStandby)) {
+      if (coldSinceMs < Time.MAX_TIME) {
+        warmings.add(new RigSpec.Span(coldSinceMs, nowMs));
+        findings.note("a standby is warm, after %.1f s".formatted((nowMs - coldSinceMs) / 1e3));
+      }
+      coldSinceMs = Time.MAX_TIME;
+    } else if (readings.values().stream().anyMatch(Metrics::wantsStandby)) {
+      coldSinceMs = Math.min(coldSinceMs, nowMs);
+      if (nowMs - coldSinceMs > WARMING_LIMIT_MS) {
+        findings.fail(Findings.Kind.COLD_STANDBY, "no standby has been warm for over 60 s");
+      }
     }
   }
 
@@ -229,6 +249,9 @@ final class Scoreboard {
     if (loadingSinceMs < Time.MAX_TIME) {
       loads.add(new RigSpec.Span(loadingSinceMs, Time.MAX_TIME));
     }
+    if (coldSinceMs < Time.MAX_TIME) {
+      warmings.add(new RigSpec.Span(coldSinceMs, Time.MAX_TIME));
+    }
     return new RigReport(
         timetable,
         rows,
@@ -236,6 +259,7 @@ final class Scoreboard {
         matches.overdue(endMs).size(),
         namedSites,
         loads,
+        warmings,
         findings.failures(),
         sample.check(sampled, sightings, endMs));
   }
