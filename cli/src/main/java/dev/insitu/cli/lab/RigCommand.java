@@ -123,7 +123,8 @@ public final class RigCommand implements Callable<Integer> {
   @Option(
       names = "--cores",
       paramLabel = "N",
-      description = "Those of the active team, and as many for the standby if that leaves as many again. If left out, a quarter of all.")
+      description =
+          "Those of the active team, and as many for the standby if that leaves as many again. If left out, a quarter of all.")
   private @Nullable Integer cores;
 
   @Option(

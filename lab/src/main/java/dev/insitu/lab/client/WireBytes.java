@@ -1,7 +1,7 @@
 package dev.insitu.lab.client;
 
-import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.codec.link.KindBytes;
+import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;

@@ -1,6 +1,5 @@
 package dev.insitu.lab.field;
 
-import java.util.Comparator;
 import dev.insitu.lab.client.Client;
 import dev.insitu.lab.client.Metrics;
 import dev.insitu.lab.cluster.LocalNode;
@@ -8,6 +7,7 @@ import dev.insitu.lab.history.Fault;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
@@ -82,7 +82,8 @@ public record Outage(boolean pause, Victim victim, String site, long atMs, long 
       case ACTIVE_FIRST -> all.stream().filter(isActive).limit(1);
       case ACTIVE_LAST -> all.stream().filter(isActive).reduce((earlier, later) -> later).stream();
       case ACTIVE_LOCATION -> all.stream().filter(isActive);
-      case STANDBY -> all.stream()
+      case STANDBY ->
+          all.stream()
               .filter(isActive.negate())
               .sorted(Comparator.comparing(it -> !it.metrics().isStandby()))
               .limit(1);

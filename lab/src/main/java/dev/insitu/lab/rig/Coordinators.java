@@ -15,8 +15,8 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The coordinators' processes: starts them, takes them out, and keeps the active team and the standby
- * on the cores that are reserved for them. Safe for concurrent use.
+ * The coordinators' processes: starts them, takes them out, and keeps the active team and the
+ * standby on the cores that are reserved for them. Safe for concurrent use.
  */
 final class Coordinators {
   private static final long EXIT_LIMIT_MS = 10_000;
