@@ -3,6 +3,7 @@ package dev.insitu.coordinator;
 import dev.insitu.coordinator.catalog.CatalogBootstrap;
 import dev.insitu.coordinator.catalog.CatalogSigner;
 import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.coordinator.copy.Holdings;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.gateway.SiteListing;
 import dev.insitu.coordinator.ingress.Progress;
@@ -164,6 +165,16 @@ public final class Coordinator {
 
   public long ownedShards() {
     return pipeline.shards().owned();
+  }
+
+  /** The shards of which it has nothing to load or to copy. */
+  public long heldShards() {
+    return pipeline.heldShards();
+  }
+
+  /** For a simulation's audit. */
+  public Holdings holdings() {
+    return pipeline.holdings();
   }
 
   /**

@@ -16,6 +16,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CopiedEventAges;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -179,6 +180,22 @@ public final class GapTracker {
     Debt debt = debts.computeIfAbsent(streams.of(site), unused -> new Debt());
     debt.gap = fromMs < debt.fromMs ? null : debt.gap;
     debt.fromMs = Math.min(debt.fromMs, fromMs);
+  }
+
+  /** What a coordinator must know of the reports so far, if it copies a shard and scans nothing. */
+  public CopiedEventAges ages() {
+    return CopiedEventAges.newBuilder()
+        .putAllOldestByMinute(oldestByMinute)
+        .putAllOldestUndecidedByBeat(oldestUndecided)
+        .setKnownSinceBeat(knownSinceBeat)
+        .build();
+  }
+
+  public void inherit(CopiedEventAges ages) {
+    ages.getOldestByMinuteMap().forEach((at, ms) -> oldestByMinute.merge(at, ms, Math::min));
+    ages.getOldestUndecidedByBeatMap()
+        .forEach((at, ms) -> oldestUndecided.merge(at, ms, Math::min));
+    knownSinceBeat = Math.max(knownSinceBeat, ages.getKnownSinceBeat());
   }
 
   /** Drops the debts, because another location now keeps them. */

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.ingress;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
@@ -12,14 +13,18 @@ import dev.insitu.protocol.message.Statement;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
 
 /** A compiled lane, the sites that it covers, and what each has announced for its rules. */
 final class LaneEntry {
-  private record Missed(int rule, SiteId site) {}
+  private record RuleAtSite(int rule, SiteId site) {}
 
   /** When each site that is left out came back from the absence in which it missed the rule. */
-  private final Map<Missed, Long> returnBeats = new HashMap<>();
+  private final Map<RuleAtSite, Long> returnBeats = new HashMap<>();
+
+  /** The report that followed each last announcement. */
+  private final Map<RuleAtSite, Long> announcedBefore = new HashMap<>();
 
   final List<SiteId> covered;
   Lane lane;
@@ -47,7 +52,36 @@ final class LaneEntry {
               : missed && allowances.watermarkOf(rule, site).lags();
       if (out && lane.covers(site.name())) {
         allowances = allowances.withLeftOut(lane, rule, site, true);
-        returnBeats.put(new Missed(rule.id(), site), beat);
+        returnBeats.put(new RuleAtSite(rule.id(), site), beat);
+      }
+    }
+  }
+
+  void onAnnounced(int rule, SiteId site, long nextReport) {
+    if (announcedBefore.put(new RuleAtSite(rule, site), nextReport) == null
+        && announcedBefore.size() > 2 * covered.size() * lane.members().size()) {
+      announcedBefore.keySet().removeIf(it -> lane.member(it.rule()) == null);
+    }
+  }
+
+  long announcedBefore(LaneRule rule, SiteId site) {
+    return announcedBefore.getOrDefault(new RuleAtSite(rule.id(), site), Long.MIN_VALUE);
+  }
+
+  void forEachAnnouncement(BiConsumer<SiteId, Statement.Allowance> action) {
+    for (LaneRule rule : lane.members()) {
+      for (SiteId site : covered) {
+        Steps level = allowances.of(rule, site);
+        if (level != null) {
+          action.accept(
+              site,
+              new Statement.Allowance(
+                  lane.id(),
+                  rule.id(),
+                  level,
+                  allowances.watermarkOf(rule, site),
+                  allowances.keptFromMs(rule).getOrDefault(site, Time.MIN_TIME)));
+        }
       }
     }
   }
@@ -75,7 +109,7 @@ final class LaneEntry {
   boolean takeProgress(
       LaneRule rule, SiteStream stream, Statement.Allowance allowance, long changedBeat) {
     SiteId site = stream.site;
-    Missed missed = new Missed(rule.id(), site);
+    RuleAtSite missed = new RuleAtSite(rule.id(), site);
     long returnBeat = returnBeats.getOrDefault(missed, changedBeat);
     RuleWatermark watermark = allowances.watermarkOf(rule, site);
     // A lag that a new owner finds beyond the site's return may have begun since.

@@ -66,6 +66,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private final Map<SiteStream, Long> withoutRoom = new LinkedHashMap<>();
 
   private final Frontiers frontiers;
+  private Sieve sieve = Sieve.NONE;
   private long nowMs;
 
   /** Where the reports come from, while this coordinator stands by. */
@@ -115,6 +116,10 @@ public final class ReportReceiver implements SiteGateway.Owner {
         stream.inheritedUntilBeat = topology.beatOf(nowMs + Timeouts.SESSION_TIMEOUT_MS);
       }
     }
+  }
+
+  public void setSieve(Sieve sieve) {
+    this.sieve = sieve;
   }
 
   public void setTime(long clusterMs) {
@@ -393,12 +398,16 @@ public final class ReportReceiver implements SiteGateway.Owner {
     dispatch(
         stream.site,
         news,
-        started ? stream.closedBeat : Long.MAX_VALUE,
-        reports.answers()
-                && reports.statements().size() < Reports.BULK
-                && reports.closedBeat() == stream.closedBeat
-            ? ShardBatch.Kind.ANSWERS
-            : ShardBatch.Kind.NEWS);
+        new Sieve.Source(
+            reports.first() < stream.cursor ? reports.next() : reports.first(),
+            reports.next(),
+            reports.shards(),
+            started ? stream.closedBeat : Long.MAX_VALUE,
+            reports.answers()
+                    && reports.statements().size() < Reports.BULK
+                    && reports.closedBeat() == stream.closedBeat
+                ? ShardBatch.Kind.ANSWERS
+                : ShardBatch.Kind.NEWS));
     recovery.onReports(news.size());
     if (feed == null) {
       overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
@@ -496,15 +505,21 @@ public final class ReportReceiver implements SiteGateway.Owner {
     return rule != null && rule.fits(survey);
   }
 
+  /** For statements that stand between two reports. */
   private void dispatch(
       SiteId site, List<Statement> statements, long sinceBeat, ShardBatch.Kind kind) {
+    long cursor = streams.of(site).cursor;
+    dispatch(site, statements, new Sieve.Source(cursor, cursor, Shards.ALL, sinceBeat, kind));
+  }
+
+  private void dispatch(SiteId site, List<Statement> statements, Sieve.Source source) {
     for (Statement statement : statements) {
       if (statement instanceof Statement.Survey survey && isOfKnownRule(survey)) {
         planner.take(site, survey);
       }
     }
-    List<Statement> strays = dispatcher.add(site, statements, sinceBeat, kind);
-    if (kind != ShardBatch.Kind.LOADED && feed == null) {
+    List<Statement> strays = dispatcher.add(site, sieve.pass(site, source, statements), source);
+    if (source.kind() != ShardBatch.Kind.LOADED && feed == null) {
       dispatcher.logUnread(site, strays, true, nowMs);
     }
   }

@@ -137,6 +137,11 @@ public final class ShardDispatcher {
     return owned;
   }
 
+  /** The version of the catalog that the shards' next batches go by. */
+  public long catalogVersion() {
+    return catalogVersion;
+  }
+
   /** How many statements it has ever been given. */
   public long statements() {
     return statements;
@@ -145,6 +150,12 @@ public final class ShardDispatcher {
   /** For how long a batch or an urgent key has been waiting for its shard. */
   public long delayMs(long nowMs) {
     return nowMs - shards.stream().mapToLong(Shard::waitingSinceMs).reduce(nowMs, Math::min);
+  }
+
+  /** Whether the shard has applied all statements and announcements that have been taken in. */
+  public boolean isApplied(int shard) {
+    return !Shards.contains(withStatements | changed, shard)
+        && shards.get(shard).mailboxSinceMs() == Time.MAX_TIME;
   }
 
   /** For how long a batch has been waiting for its shard. */
@@ -212,15 +223,56 @@ public final class ShardDispatcher {
 
   /** Starts to evaluate shards, each from its own checkpoint. */
   public void acquire(List<Command.Checkpoint> starts, long nowMs) {
-    // A checkpoint may list keys of a lane that has only just been added.
-    followCatalog();
-    ShardBatch.Sites known = sites.forShards();
-    ShardBatch first =
-        new ShardBatch(List.of(), IntList.of(), known, contexts(known.positions(), nowMs), false);
+    ShardBatch first = firstBatch(nowMs);
     for (Command.Checkpoint start : starts) {
       owned |= start.shards();
       acquiredMs = nowMs;
       Shards.forEach(start.shards(), id -> shards.get(id).acquire(start, first));
+    }
+  }
+
+  /** Makes a shard that takes statements, but whose keys come from another owner. */
+  public void beginCopy(int shard, Command.Checkpoint start, long nowMs) {
+    ShardBatch first = firstBatch(nowMs);
+    owned |= Shards.only(shard);
+    shards.get(shard).beginCopy(start, first);
+  }
+
+  private ShardBatch firstBatch(long nowMs) {
+    // A checkpoint or a copy may have keys of a lane that has only just been added.
+    followCatalog();
+    ShardBatch.Sites known = sites.forShards();
+    return new ShardBatch(
+        List.of(), IntList.of(), known, contexts(known.positions(), nowMs), false);
+  }
+
+  /** Shows each site's last announcement for each rule. */
+  public void forEachAllowance(BiConsumer<SiteId, Statement.Allowance> action) {
+    lanes.values().forEach(entry -> entry.forEachAnnouncement(action));
+  }
+
+  /**
+   * Takes an announcement that was the site's last before a report which has come since. A shard
+   * whose keys were weighed under it is rescanned if a later one is higher.
+   */
+  public void inherit(
+      SiteId site, Statement.Allowance allowance, long report, long sinceBeat, int shard) {
+    LaneEntry entry = lanes.get(allowance.lane());
+    LaneRule rule = entry == null ? null : entry.lane.member(allowance.rule());
+    if (entry == null || rule == null) {
+      return;
+    }
+    Steps own = entry.allowances.of(rule, site);
+    if (own != null && entry.announcedBefore(rule, site) > report) {
+      rescan(
+          Shards.only(shard),
+          new RescanRequest(
+              new RescanRequest.Scope(allowance.lane(), rule.id()),
+              riseOf(entry, allowance.level(), own),
+              sinceBeat));
+    } else {
+      entry.onAnnounced(rule.id(), site, report);
+      take(site, allowance, own == null, sinceBeat);
     }
   }
 
@@ -352,7 +404,7 @@ public final class ShardDispatcher {
     return entry == null ? null : entry.lane;
   }
 
-  boolean canRead(long siteCatalog) {
+  public boolean canRead(long siteCatalog) {
     followCatalog();
     return environment.alertLog().ruleSet().readableSince(siteCatalog) <= catalogVersion;
   }
@@ -385,6 +437,17 @@ public final class ShardDispatcher {
       entry.allowances = entry.allowances.withLeftOut(entry.lane, rule, site, true);
       onChanged();
     }
+  }
+
+  /** Returns the statements whose shard or lane is not here. */
+  public List<Statement> add(SiteId site, List<Statement> more, Sieve.Source source) {
+    for (Statement statement : more) {
+      if (statement instanceof Statement.Allowance allowance
+          && lanes.containsKey(allowance.lane())) {
+        lanes.get(allowance.lane()).onAnnounced(allowance.rule(), site, source.next());
+      }
+    }
+    return add(site, more, source.sinceBeat(), source.kind());
   }
 
   /**
@@ -523,23 +586,24 @@ public final class ShardDispatcher {
     if (!Objects.equals(allowance.level(), before)) {
       entry.allowances = entry.allowances.with(entry.lane, rule, site, allowance.level());
       long openedFromMs = rule.joinsRunningLane() ? rule.fromMs() : Time.MAX_TIME;
-      // A site forgets the steps that no window holds any more, which is no rise.
-      long floorMs = entry.lane.neededFromMs(polledMs);
+
       if (!restated) {
         rescan(
             Shards.ALL,
             new RescanRequest(
                 new RescanRequest.Scope(allowance.lane(), rule.id()),
-                before == null
-                    ? openedFromMs
-                    : allowance
-                        .level()
-                        .forgetBefore(floorMs)
-                        .firstAbove(before.forgetBefore(floorMs)),
+                before == null ? openedFromMs : riseOf(entry, before, allowance.level()),
                 sinceBeat));
       }
       onMoved();
     }
+  }
+
+  /** The first instant at which an allowance has risen, or {@link Time#MAX_TIME}. */
+  private long riseOf(LaneEntry entry, Steps before, Steps after) {
+    // A site forgets the steps that no window holds any more, which is no rise.
+    long floorMs = entry.lane.neededFromMs(polledMs);
+    return after.forgetBefore(floorMs).firstAbove(before.forgetBefore(floorMs));
   }
 
   /** Each shard looks for its own new records, so that this thread need not read any. */

@@ -127,6 +127,11 @@ public final class SiteQuota {
     return bytes <= HEAP_FOR_EARLY * budgetBytes;
   }
 
+  /** Whether a further piece of a copy fits. */
+  public boolean hasRoomForCopy() {
+    return freeBytes(HEAP_FOR_REPLAYS) >= 0;
+  }
+
   /** Whether the site's replay may name further keys. */
   public boolean hasRoomForReplay(SiteId site) {
     return freeBytes(HEAP_FOR_REPLAYS) >= 0 || roomFor(site, HEAP_FOR_REPLAYS, false) >= 0;

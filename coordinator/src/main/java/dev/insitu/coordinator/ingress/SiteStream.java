@@ -104,7 +104,12 @@ public final class SiteStream {
   }
 
   public boolean hasUnfinishedScans() {
-    return (recent.shards() | suspects.shards() | replay.shards() | loading()) != Shards.NONE;
+    return unfinished() != Shards.NONE;
+  }
+
+  /** The shards to which it has yet to tell something that came before. */
+  public long unfinished() {
+    return recent.shards() | suspects.shards() | replay.shards() | loading();
   }
 
   /** The shards whose near keys it has yet to restate. */
@@ -117,7 +122,7 @@ public final class SiteStream {
     return nearKeys.shards() | snapshot.shards();
   }
 
-  boolean hasStarted() {
+  public boolean hasStarted() {
     return cursor != Message.Subscribe.LATEST;
   }
 

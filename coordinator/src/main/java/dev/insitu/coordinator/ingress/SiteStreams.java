@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An owner's place in every site's reports. */
@@ -23,6 +24,7 @@ public final class SiteStreams {
 
   private final List<SiteStream> all;
   private final @Nullable SiteStream[] bySeat;
+  private final int[] positionsBySeat;
 
   private List<SiteId> unheardSites = List.of();
   private List<String> unheard = List.of();
@@ -31,6 +33,8 @@ public final class SiteStreams {
     this.all = sites.all().stream().map(SiteStream::new).toList();
     this.bySeat = new SiteStream[sites.seats()];
     all.forEach(stream -> bySeat[stream.site.seat()] = stream);
+    this.positionsBySeat = new int[sites.seats()];
+    IntStream.range(0, all.size()).forEach(at -> positionsBySeat[all.get(at).site.seat()] = at);
   }
 
   /** The sites that verdicts leave out. */
@@ -39,7 +43,7 @@ public final class SiteStreams {
   }
 
   /** The last beat that every heard site has closed, and no later than the given one. */
-  long watermark(long beat) {
+  public long watermark(long beat) {
     for (SiteStream stream : all) {
       beat = stream.heard ? Math.min(beat, stream.closedBeat) : beat;
     }
@@ -69,6 +73,11 @@ public final class SiteStreams {
   /** Those for which one has yet to finish its replay. */
   public long replaying() {
     return ofHeard(stream -> stream.replay.shards());
+  }
+
+  /** Those for which one has yet to finish any scan. */
+  public long unfinished() {
+    return ofHeard(SiteStream::unfinished);
   }
 
   private long ofHeard(ToLongFunction<SiteStream> shardsOf) {
@@ -108,7 +117,16 @@ public final class SiteStreams {
   }
 
   public SiteStream of(SiteId site) {
-    return Objects.requireNonNull(bySeat[site.seat()]);
+    return atSeat(site.seat());
+  }
+
+  public SiteStream atSeat(int seat) {
+    return Objects.requireNonNull(bySeat[seat]);
+  }
+
+  /** Its place among {@link #all}. */
+  public int positionOf(SiteId site) {
+    return positionsBySeat[site.seat()];
   }
 
   /** Indexed by seat. Nobody asks for the seat of a site that has left. */

@@ -6,6 +6,7 @@ import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CopiedEnds;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
@@ -91,6 +92,24 @@ public final class DueWindows {
       queue.remove(before);
       queue.add(new Waiting(key, due.and(before.due()), Math.min(since, before.sinceBeat())));
     }
+  }
+
+  /** What the key has here, for another coordinator. */
+  public Stream<CopiedEnds> copyOf(String key) {
+    return byRule.entrySet().stream()
+        .flatMap(
+            rule ->
+                Stream.ofNullable(rule.getValue().byKey.get(key))
+                    .map(
+                        it ->
+                            CopiedEnds.newBuilder()
+                                .setKey(key)
+                                .setFirstMs(it.due().ends().firstMs())
+                                .setLastMs(it.due().ends().lastMs())
+                                .setSinceBeat(it.sinceBeat())
+                                .setRule(rule.getKey())
+                                .setDueBeat(it.due().beat())
+                                .build()));
   }
 
   /** Has a checkpoint's key looked up ahead of the load, if a deadline has yet to run for it. */

@@ -232,6 +232,10 @@ public final class LaneState {
     return store.spill(wanted, memory::isLarge);
   }
 
+  KeyStateStore store() {
+    return store;
+  }
+
   public void discard() {
     store.discard();
   }

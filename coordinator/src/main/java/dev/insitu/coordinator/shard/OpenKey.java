@@ -114,6 +114,12 @@ public final class OpenKey {
   /** Whether the last owner's checkpoint lists it, so that it has long been undecided. */
   public boolean isInherited;
 
+  /** Whether it was open at the last pass of the {@link OwnersCheckpoints}. */
+  boolean isMarked;
+
+  /** The first end that has been opened since it was marked. */
+  long unmarkedFromMs = Time.MAX_TIME;
+
   /** Whether a site has spoken of it since it was last evaluated. */
   boolean hasStatements;
 
@@ -214,6 +220,10 @@ public final class OpenKey {
   /** It is part of a flood, however short the reports were that told of it. */
   void countAsBulk() {
     origin = origin == Origin.SHORT_REPORT ? Origin.BULK : origin;
+  }
+
+  void noteOpened(Span ends) {
+    unmarkedFromMs = Math.min(unmarkedFromMs, ends.firstMs());
   }
 
   void noteCause(Origin cause) {

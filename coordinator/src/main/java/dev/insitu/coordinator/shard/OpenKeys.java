@@ -123,6 +123,7 @@ public final class OpenKeys {
         && key.isWaiting()) {
       key.recheckSinceMs = key.recheck == null ? lane.context().nowMs() : key.recheckSinceMs;
       key.recheck = ends.hull(key.recheck);
+      key.noteOpened(ends);
     } else {
       addFresh(key, ends);
       Obligation owed = statement instanceof Statement.Limit limit ? key.of(limit.rule()) : null;
@@ -167,6 +168,7 @@ public final class OpenKeys {
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
     // A pass may reach back beyond the horizon. Those ends did not expire while the key waited.
     lane.noteIfSafeFromExpiry(key);
+    key.noteOpened(ends);
     for (LaneRule rule : rules) {
       Obligation owed = key.owe(rule.id());
       owed.ends = ends.hull(owed.ends);
@@ -181,6 +183,7 @@ public final class OpenKeys {
     key.noteCause(OpenKey.Origin.BULK);
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
     key.dueEnds = ends.hull(key.dueEnds);
+    key.noteOpened(ends);
     Obligation owed = key.owe(rule.id());
     owed.ends = ends.hull(owed.ends);
     wake(owed);
@@ -190,6 +193,7 @@ public final class OpenKeys {
   public void relist(String name, LaneRule rule, Span ends) {
     OpenKey key = open(name, OpenKey.Origin.LIST);
     key.listedRules.add(rule.id());
+    key.noteOpened(ends);
     key.fresh = ends.hull(key.fresh);
     wake(key);
   }
@@ -204,6 +208,7 @@ public final class OpenKeys {
     if (ends.firstMs() < Time.MAX_TIME) {
       key.fresh = ends.hull(key.fresh);
       key.news = ends.hull(key.news);
+      key.noteOpened(ends);
       key.noteCause(OpenKey.Origin.REPLAY);
     }
   }

@@ -198,6 +198,22 @@ public final class ParkedKeys {
                 .anyMatch(rule -> lane.mayWaitForASite(key.key, rule, ends)));
   }
 
+  /** Counts a key that its last owner had parked. What it waited for there may have come since. */
+  void adopt(KeyState key) {
+    Parked was = Objects.requireNonNull(key.parked);
+    key.parked =
+        new Parked(
+            was.ends(),
+            was.sinceBeat(),
+            was.owedFromMs(),
+            was.rule(),
+            was.awaitedBeat(),
+            was.listedRules(),
+            Awaited.VERDICT,
+            epoch);
+    count(key.parked, 1);
+  }
+
   /** Opens a key, if it is still parked. */
   public void resume(String key) {
     if (size > 0 && lane.peek(key).parked != null) {

@@ -162,6 +162,10 @@ final class Rescans {
     return scopes;
   }
 
+  List<RescanRequest> unfinished() {
+    return passes.values().stream().map(pass -> pass.request).toList();
+  }
+
   /** A replay from this beat would ask for all unfinished passes again. */
   long sinceBeat() {
     long beat = OpenKey.NO_BEAT;

@@ -7,6 +7,9 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.proto.CopyMark;
+import dev.insitu.protocol.proto.CopyPiece;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -89,7 +92,46 @@ public final class Shard {
 
   /** Starts to evaluate, with no state but the checkpoint. The batch gives the lanes. */
   public void acquire(Command.Checkpoint start, ShardBatch first) {
-    post(() -> processor = new ShardProcessor(id, environment, start, first, this::post));
+    post(() -> processor = new ShardProcessor(id, environment, start, first, false, this::post));
+  }
+
+  /** The same for one that is to {@link #take} its keys from another owner. */
+  public void beginCopy(Command.Checkpoint start, ShardBatch first) {
+    post(() -> processor = new ShardProcessor(id, environment, start, first, true, this::post));
+  }
+
+  /** The step runs once the piece has been stored. */
+  public void take(CopyPiece piece, Runnable then) {
+    whileOwned(
+        owned -> {
+          owned.take(piece);
+          then.run();
+        });
+  }
+
+  /** Has a standby drop the windows that the active owner's checkpoint shows to be decided. */
+  public void followOwner(Command.Checkpoint logged) {
+    whileOwned(owned -> owned.followOwner(logged));
+  }
+
+  /** Only for a simulation, in which no other thread runs. Nothing may be changed. */
+  public Collection<LaneState> peekLanes() {
+    return processor == null ? List.of() : processor.lanes();
+  }
+
+  /** All keys have been copied, and may be evaluated. */
+  public void finishCopy() {
+    whileOwned(ShardProcessor::finishCopy);
+  }
+
+  /**
+   * Completes a piece of a copy, and hands it on.
+   *
+   * @param now the places in the reports, up to which all has been delivered to the shard
+   */
+  public void give(
+      CopyPiece.Builder piece, int mostBytes, CopyMark.Builder now, Consumer<CopyPiece> then) {
+    whileOwned(owned -> then.accept(owned.give(piece, mostBytes, now)));
   }
 
   /** Drops all state, as another coordinator has taken the shard. */

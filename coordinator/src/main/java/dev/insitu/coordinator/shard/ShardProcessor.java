@@ -18,7 +18,10 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.CopyMark;
+import dev.insitu.protocol.proto.CopyPiece;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -72,7 +75,12 @@ final class ShardProcessor {
   private final List<Revisions> revisions;
   private final QueryExecutor queries;
   private final KeyEvictor evictor;
+  private final ShardCopies copies;
+  private final OwnersCheckpoints ownersCheckpoints = new OwnersCheckpoints(lanes.values());
   private final Scheduler scheduler = new Scheduler();
+
+  /** While it is being copied from another owner, it takes statements and evaluates nothing. */
+  private boolean isUnfinishedCopy;
 
   private Set<String> unheard = Set.of();
 
@@ -98,8 +106,10 @@ final class ShardProcessor {
       ShardEnvironment environment,
       Command.Checkpoint start,
       ShardBatch first,
+      boolean isCopy,
       Executor mailbox) {
     this.id = id;
+    this.isUnfinishedCopy = isCopy;
     this.environment = environment;
     this.mailbox = mailbox;
     this.inherited = new InheritedWindows(lanes.values(), environment, start);
@@ -116,6 +126,10 @@ final class ShardProcessor {
         new QueryExecutor(
             lanes.values(), evaluators.values(), listed, owedReplay, environment, mailbox);
     this.evictor = new KeyEvictor(id, environment, lanes);
+    this.copies = new ShardCopies(id, environment, lanes, progress, rescans);
+    if (isCopy) {
+      start.laggards().forEach(progress::inherit);
+    }
     addJobs();
     first.contexts().forEach(this::addLane);
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
@@ -132,6 +146,30 @@ final class ShardProcessor {
     return queries;
   }
 
+  /** A replay that is owed or under way names keys that a copy would never hear of. */
+  CopyPiece give(CopyPiece.Builder piece, int mostBytes, CopyMark.Builder now) {
+    return owedReplay.sinceMs() == Time.MAX_TIME && !progress.owesReplay()
+        ? copies.give(piece, mostBytes, now)
+        : piece.build();
+  }
+
+  void take(CopyPiece piece) {
+    copies.take(piece);
+    evictor.onApplied();
+  }
+
+  void followOwner(Command.Checkpoint logged) {
+    ownersCheckpoints.follow(logged);
+  }
+
+  Collection<LaneState> lanes() {
+    return lanes.values();
+  }
+
+  void finishCopy() {
+    isUnfinishedCopy = false;
+  }
+
   void apply(ShardBatch batch) {
     Set<String> unheardBefore = unheard;
     positions = batch.sites().positions();
@@ -145,7 +183,11 @@ final class ShardProcessor {
     }
     updateLanes(batch.contexts());
     if (begins || returned || progress.hasAskedForReplay()) {
-      inherited.rescans(begins).forEach(this::rescan);
+      List<RescanRequest> passes = inherited.rescans(begins);
+      // A copy brings the windows that have yet to fall due.
+      if (!(begins && isUnfinishedCopy)) {
+        passes.forEach(this::rescan);
+      }
       owedReplay.onAsked(nowMs);
       coverage.forgetNames();
     }
@@ -274,7 +316,9 @@ final class ShardProcessor {
 
   /** Takes one turn. Returns the first class that has more to do at once, or null if none has. */
   @Nullable WorkClass work() {
-    if (moved) {
+    if (isUnfinishedCopy) {
+      return null;
+    } else if (moved) {
       moved = false;
       long before = reconnectedMs;
       for (SiteId site : environment.sites().all()) {
@@ -365,6 +409,7 @@ final class ShardProcessor {
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
     evaluators.values().forEach(LaneEvaluator::tick);
     evictor.tick();
+    copies.tick();
     owedReplay.tick(nowMs);
     for (LaneEvaluator lane : evaluators.values()) {
       if (lane.lister.takeCatchUp()) {

@@ -81,6 +81,23 @@ final class ShardProgress {
             });
   }
 
+  /** By site, the beat from which a replay is owed when it returns. */
+  Map<String, Long> debts() {
+    Map<String, Long> debts = new TreeMap<>();
+    owedSinceBeat.forEach((site, since) -> debts.put(site.name(), since));
+    return debts;
+  }
+
+  /** Takes on a debt of another owner, which no replay has paid. */
+  void inherit(String name, long sinceBeat) {
+    SiteId site = environment.sites().named(name);
+    if (site != null) {
+      owedSinceBeat.merge(site, sinceBeat, Math::min);
+      inherited.add(site);
+      paidByFirstReplay.remove(site);
+    }
+  }
+
   /** Asks for the replays that are due, and returns whether an absent site is heard again. */
   boolean update(ShardBatch.Sites sites) {
     List<SiteId> before = absent;

@@ -410,12 +410,7 @@ public final class KeyState {
         distances.removeIf(distance -> distance.add(pushed) > KeyWeigher.MOST_EVENTS);
       }
       if (push.replaces() == null || !replace(lane, pushed, push.replaces())) {
-        if (unmerged > 0
-            || !events.isEmpty() && events.get(events.size() - 1).timeMs() > push.timeMs()) {
-          unmerged++;
-        }
-        events.add(pushed);
-        count(party, pushed.units());
+        append(party, pushed);
       }
       newUnits += pages == null ? 0 : pushed.units();
     } else if (statement instanceof Statement.Resend resend) {
@@ -429,6 +424,39 @@ public final class KeyState {
     party.contributes |=
         statement.raisesFromMs() < Time.MAX_TIME
             || statement instanceof Statement.Resend resend && resend.fromMs() > Time.MIN_TIME;
+  }
+
+  private void append(Party party, PushedEvent pushed) {
+    if (unmerged > 0
+        || !events.isEmpty() && events.get(events.size() - 1).timeMs() > pushed.timeMs()) {
+      unmerged++;
+    }
+    events.add(pushed);
+    count(party, pushed.units());
+  }
+
+  /** All else that is known of the key. {@link #addCopied} makes it whole again. */
+  KeyState withoutEvents() {
+    KeyState bare = new KeyState(key, name);
+    bare.parked = parked;
+    bare.notable = notable;
+    for (Party party : parties) {
+      Party same = bare.partyOf(party.site);
+      same.terms = party.terms;
+      same.knownFromMs = party.knownFromMs;
+      same.contributes = party.contributes;
+    }
+    return bare;
+  }
+
+  void addCopied(List<PushedEvent> copied) {
+    onShrunk();
+    settle();
+    for (PushedEvent pushed : copied) {
+      append(partyOf(pushed.site()), pushed);
+      lastBeat = Math.max(lastBeat, pushed.savedBeat());
+      newUnits += pages == null ? 0 : pushed.units();
+    }
   }
 
   /**

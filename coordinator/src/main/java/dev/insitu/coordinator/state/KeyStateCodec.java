@@ -13,6 +13,8 @@ import java.util.stream.Stream;
 /**
  * Packs a {@link KeyState} into bytes: the key, its flags, its last beat, its parties and its
  * events. A phone with one claim takes about 20 bytes, and a pushed event about 25 more.
+ *
+ * <p>These bytes also cross links, so any change of them needs a new {@link CopiedPage#FORM}.
  */
 final class KeyStateCodec {
   static final int NOTABLE = 1;

@@ -13,6 +13,7 @@ import java.util.NoSuchElementException;
 import java.util.Queue;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -267,63 +268,59 @@ public final class KeyStateStore {
     return bytes == null ? state : KeyStateCodec.unpack(state, bytes, sites);
   }
 
-  /** Reads a part's spilled keys a page at a time, each with the heap's keys of the same range. */
-  private final class PartScan implements Iterator<String> {
-    private final int part;
-    private final Selection selection;
-    private final Queue<String> page = new ArrayDeque<>();
-    private long pageBytes;
+  /** Stores a packed key of another coordinator. Returns its name if it is parked, or else null. */
+  @Nullable String addCopied(byte[] bytes) {
+    String key = KeyStateCodec.keyOf(bytes);
+    packed.add(KeyName.of(key), bytes);
+    return !KeyStateCodec.isBlank(bytes) && Selection.PARKED.admits(KeyStateCodec.flagsOf(bytes, 0))
+        ? key
+        : null;
+  }
+
+  SiteIds sites() {
+    return sites;
+  }
+
+  /** A page of one part's spilled keys, with the heap's keys of the same range. */
+  final class Page {
+    final List<byte[]> packedKeys = new ArrayList<>();
+    final List<KeyState> objectKeys;
 
     /** The prefix of the last spilled key that was read, or null at the end of the part. */
-    private byte @Nullable [] reached = new byte[0];
+    byte @Nullable [] reached;
 
-    PartScan(int part, Selection selection) {
-      this.part = part;
-      this.selection = selection;
-      readPage(new byte[0]);
-    }
+    private long spilledBytes;
 
-    @Override
-    public boolean hasNext() {
-      while (page.isEmpty() && reached != null) {
-        readPage(reached);
-      }
-      return !page.isEmpty();
-    }
-
-    @Override
-    public String next() {
-      if (!hasNext()) {
-        throw new NoSuchElementException();
-      }
-      return page.remove();
-    }
-
-    private void readPage(byte[] after) {
-      reached = null;
-      pageBytes = 0;
-      spilled.scan(part, after, this::addSpilled);
+    Page(int part, byte[] after, Selection selection) {
+      spilled.scan(part, after, one -> addSpilled(one, selection));
       packed.forEachIn(
           part,
           selection::admits,
           one -> {
             if (isOnPage(one, after)) {
-              page.add(KeyStateCodec.keyOf(one));
+              packedKeys.add(one);
             }
           });
-      objects
-          .all()
-          .filter(state -> state.name.part == part && isOnPage(state.name.prefix, after))
-          .filter(state -> selection.admits(KeyStateCodec.flagsOf(state)))
-          .forEach(state -> page.add(state.key));
+      objectKeys =
+          objects
+              .all()
+              .filter(state -> state.name.part == part && isOnPage(state.name.prefix, after))
+              .filter(state -> selection.admits(KeyStateCodec.flagsOf(state)))
+              .toList();
     }
 
-    private boolean addSpilled(byte[] one) {
+    Stream<String> keys() {
+      return Stream.concat(
+          packedKeys.stream().map(KeyStateCodec::keyOf),
+          objectKeys.stream().map(state -> state.key));
+    }
+
+    private boolean addSpilled(byte[] one, Selection selection) {
       if (selection.admits(KeyStateCodec.flagsOf(one, 0))) {
-        page.add(KeyStateCodec.keyOf(one));
+        packedKeys.add(one);
       }
-      pageBytes += PackedKeys.heapBytes(one);
-      reached = pageBytes < PAGE_BYTES ? null : KeyStateCodec.prefixOf(one);
+      spilledBytes += PackedKeys.heapBytes(one);
+      reached = spilledBytes < PAGE_BYTES ? null : KeyStateCodec.prefixOf(one);
       return reached == null;
     }
 
@@ -334,6 +331,42 @@ public final class KeyStateStore {
     private int compare(byte[] one, byte[] prefix) {
       return Arrays.compareUnsigned(
           one, 0, KeyStateCodec.prefixLength(one), prefix, 0, prefix.length);
+    }
+  }
+
+  /** Reads a part a page at a time. */
+  private final class PartScan implements Iterator<String> {
+    private final int part;
+    private final Selection selection;
+    private final Queue<String> keys = new ArrayDeque<>();
+    private byte @Nullable [] reached;
+
+    PartScan(int part, Selection selection) {
+      this.part = part;
+      this.selection = selection;
+      readPage(new byte[0]);
+    }
+
+    @Override
+    public boolean hasNext() {
+      while (keys.isEmpty() && reached != null) {
+        readPage(reached);
+      }
+      return !keys.isEmpty();
+    }
+
+    @Override
+    public String next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      return keys.remove();
+    }
+
+    private void readPage(byte[] after) {
+      Page page = new Page(part, after, selection);
+      page.keys().forEach(keys::add);
+      reached = page.reached;
     }
   }
 }

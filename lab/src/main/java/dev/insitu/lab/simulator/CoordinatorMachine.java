@@ -93,6 +93,9 @@ public final class CoordinatorMachine extends Machine implements Workers {
       coordinator.liveness().receive(from, message);
     } else if (clock().isUsable()) {
       world.listener.received(this, from, message);
+      if (world.standbyAudit != null) {
+        world.standbyAudit.onReceived(from, message);
+      }
       coordinator.receive(from, message, nowMs());
     }
   }

@@ -100,6 +100,9 @@ public final class World {
 
   @Nullable CoordinatorAudit audit;
 
+  /** It runs along with the other audits. */
+  public @Nullable StandbyAudit standbyAudit;
+
   /** Their machines run on, but get no new batches. */
   final Set<String> removedSites = new HashSet<>();
 
@@ -242,6 +245,10 @@ public final class World {
 
   public void start() {
     audit = breaches == null ? null : new CoordinatorAudit(liars, breaches);
+    if (breaches != null) {
+      standbyAudit = new StandbyAudit(this, breaches);
+      timeline.every(StandbyAudit.INTERVAL_MS, standbyAudit::run);
+    }
     machines().forEach(Machine::start);
   }
 }

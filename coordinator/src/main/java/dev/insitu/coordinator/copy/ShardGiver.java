@@ -1,0 +1,112 @@
+package dev.insitu.coordinator.copy;
+
+import com.google.protobuf.ByteString;
+import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.state.CopiedPage;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.Plain;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.CopiedAllowance;
+import dev.insitu.protocol.proto.CopyMark;
+import dev.insitu.protocol.proto.CopyPiece;
+import dev.insitu.protocol.proto.CopyQuestion;
+import dev.insitu.protocol.proto.MessageBody;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+
+/** Answers the questions of a {@link ShardTaker}. It sends nothing unasked. */
+public final class ShardGiver {
+  private record Answer(String to, CopyPiece piece) {}
+
+  private final Holdings own;
+  private final BiConsumer<String, Message> send;
+  private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
+
+  public ShardGiver(Holdings own, BiConsumer<String, Message> send) {
+    this.own = own;
+    this.send = send;
+  }
+
+  /** A shard is given only by its active owner, and while no heard site owes it a scan. */
+  public void receive(String from, CopyQuestion question, boolean isActive, long nowMs) {
+    int shard = question.getShard();
+    CopyPiece.Builder piece =
+        CopyPiece.newBuilder()
+            .setShard(shard)
+            .setCopy(question.getCopy())
+            .setNumber(question.getNumber());
+    if (!isActive
+        || shard < 0
+        || shard >= Shards.COUNT
+        || !Shards.contains(own.dispatcher().owned() & ~own.recovery().unfinished(), shard)
+        || question.getKeyForm() != CopiedPage.FORM
+        || question.getSeats() != own.seats()
+        || question.getSites() != own.streams().all().size()) {
+      answers.add(new Answer(from, piece.build()));
+      return;
+    }
+    own.dispatcher().followCatalog();
+    own.dispatcher().dispatch(Shards.only(shard), nowMs);
+    piece.setCatalog(own.dispatcher().catalogVersion());
+    if (question.getNumber() == 0) {
+      piece.addAllAllowances(allowances()).setAges(own.gaps().ages());
+    }
+    own.dispatcher()
+        .shard(shard)
+        .give(
+            piece,
+            Math.min(question.getMostBytes(), CopyPace.MOST_BYTES),
+            mark(shard, nowMs),
+            given -> answers.add(new Answer(from, given)));
+  }
+
+  /** Sends the pieces that the shards have made. */
+  public void poll() {
+    for (Answer answer; (answer = answers.poll()) != null; ) {
+      CopyPiece piece = answer.piece();
+      if (piece.getStage() != CopyPiece.Stage.KEYS) {
+        piece = piece.toBuilder().clearAllowances().clearAges().build();
+      }
+      send.accept(
+          answer.to(), new Message.Envelope(MessageBody.newBuilder().setCopyPiece(piece).build()));
+    }
+  }
+
+  private CopyMark.Builder mark(int shard, long nowMs) {
+    CopyMark.Builder mark = CopyMark.newBuilder().setBeat(own.topology().beatOf(nowMs));
+    for (SiteStream stream : own.streams().all()) {
+      mark.addCursors(stream.cursor).addClosedBeats(stream.closedBeat - mark.getBeat());
+      if (Shards.contains(stream.unfinished(), shard)) {
+        mark.addUnfinished(own.recovery().scansOf(stream, shard));
+      }
+    }
+    return mark;
+  }
+
+  /** Most sites announce the same. */
+  private List<CopiedAllowance> allowances() {
+    Map<Statement.Allowance, List<Integer>> seats = new LinkedHashMap<>();
+    own.dispatcher()
+        .forEachAllowance(
+            (site, allowance) ->
+                seats.computeIfAbsent(allowance, unused -> new ArrayList<>()).add(site.seat()));
+    return seats.entrySet().stream()
+        .map(
+            alike -> {
+              ByteWriter out = new ByteWriter();
+              Plain.writeStatement(out, alike.getKey());
+              return CopiedAllowance.newBuilder()
+                  .setStatement(ByteString.copyFrom(out.toByteArray()))
+                  .addAllSeats(alike.getValue())
+                  .build();
+            })
+        .toList();
+  }
+}

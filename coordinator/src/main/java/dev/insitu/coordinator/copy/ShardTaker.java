@@ -1,0 +1,285 @@
+package dev.insitu.coordinator.copy;
+
+import dev.insitu.coordinator.ingress.Sieve;
+import dev.insitu.coordinator.liveness.ClusterView;
+import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.coordinator.state.CopiedPage;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.CopyPiece;
+import dev.insitu.protocol.proto.CopyQuestion;
+import dev.insitu.protocol.proto.MessageBody;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fills the shards of a standby member from their active owners. A shard is copied if it is not
+ * here, or if a heard site would have to be scanned for it. Those scans stay due, and are made if
+ * the team is promoted first. A shard whose copy is unfinished by then is loaded from the sites.
+ *
+ * <p>A few shards are under way at once, each with one question at a time. The next is asked when
+ * the last piece has been stored and there is room, so nothing can pile up.
+ */
+public final class ShardTaker implements Sieve {
+  private static final int MOST_UNDER_WAY = 6;
+
+  /** It bounds the share of an owner's time that a copy takes on a fast line. */
+  private static final long PIECE_INTERVAL_MS = 100;
+
+  private static final long NOT_YET_INTERVAL_MS = 300;
+  private static final long REPEAT_MS = Timeouts.ALERT_DEADLINE_MS;
+
+  /** A copy that gets no further holds ever more statements, and is begun anew. */
+  private static final int MOST_HELD_STATEMENTS = 1 << 15;
+
+  /** The questions for one {@link IncomingCopy}. */
+  private static final class Transfer {
+    final IncomingCopy copy;
+    final String owner;
+    final long id;
+    int number;
+    long askedMs = Time.MIN_TIME;
+    long pauseMs;
+
+    /** How often the next piece has been asked for. */
+    int tries;
+
+    volatile boolean isStoring;
+
+    /** When the owner said that it has sent all. */
+    long wholeMs = Time.MAX_TIME;
+
+    Transfer(IncomingCopy copy, String owner, long id) {
+      this.copy = copy;
+      this.owner = owner;
+      this.id = id;
+    }
+  }
+
+  private final Holdings own;
+  private final BiConsumer<String, Message> send;
+  private final PieceLimits limits;
+  private final @Nullable Transfer[] transfers = new Transfer[Shards.COUNT];
+  private long transferring;
+  private CopyPace pace = new CopyPace();
+
+  /** The shards that this coordinator has in the standby team, and their active owners. */
+  private long wanted;
+
+  private List<String> owners = List.of();
+
+  private long held;
+
+  /** Those that have been whole here at some time since they were acquired. */
+  private long completed;
+
+  /** For each site in turn, the shards that may lack some of it, as their active owners do too. */
+  private final long[] excused;
+
+  private long lastId = Long.MIN_VALUE;
+  private int lastBegun;
+
+  public ShardTaker(Holdings own, BiConsumer<String, Message> send, PieceLimits limits) {
+    this.own = own;
+    this.send = send;
+    this.limits = limits;
+    this.excused = new long[own.streams().all().size()];
+  }
+
+  /** The shards with nothing to load or to copy. Each poll works them out. */
+  public long held() {
+    return held;
+  }
+
+  /** The instant up to which all heard sites have been read. */
+  public long readMs(long nowMs) {
+    long beat = own.streams().watermark(own.topology().beatOf(nowMs));
+    return beat <= Message.Scan.EVERYTHING ? Time.MIN_TIME : own.topology().timeOf(beat);
+  }
+
+  private long findHeld() {
+    long unfinished = own.recovery().unfinished();
+    for (int position = 0; position < excused.length; position++) {
+      long lacking = own.streams().all().get(position).unfinished();
+      excused[position] = wanted == Shards.NONE ? lacking : excused[position] & lacking;
+      unfinished |= lacking & ~excused[position];
+    }
+    long begun =
+        transfers()
+            .filter(it -> it.copy.hasBegun())
+            .mapToLong(it -> Shards.only(it.copy.shard))
+            .sum();
+    return own.dispatcher().owned() & ~unfinished & ~begun;
+  }
+
+  /** Call it when the view has changed, before any shard is assigned by it. */
+  public void follow(ClusterView view, long nowMs) {
+    wanted = view.standby().owned();
+    if (!owners.equals(view.assignment().owners())) {
+      owners = view.assignment().owners();
+      pace = new CopyPace();
+    }
+    transfers()
+        .filter(
+            it ->
+                !Shards.contains(wanted, it.copy.shard)
+                    || !it.owner.equals(owners.get(it.copy.shard)))
+        .forEach(it -> giveUp(it, nowMs));
+    if (view.isStandby()) {
+      // Without its lookups, a load that was only begun would gather open keys to no end.
+      own.drop(~completed & ~transferring, nowMs);
+    }
+  }
+
+  @Override
+  public List<Statement> pass(SiteId site, Source source, List<Statement> statements) {
+    if (transferring == Shards.NONE) {
+      return statements;
+    }
+    int position = own.streams().positionOf(site);
+    transfers().forEach(it -> it.copy.onTakenIn(position, source));
+    List<Statement> passed = new ArrayList<>();
+    for (Statement statement : statements) {
+      if (!(statement instanceof Statement.OfKey ofKey) || admits(position, source, ofKey)) {
+        passed.add(statement);
+      }
+    }
+    return passed;
+  }
+
+  private boolean admits(int position, Source source, Statement.OfKey statement) {
+    Transfer transfer = transfers[Shards.of(statement.key())];
+    return transfer == null || transfer.copy.admits(position, source, statement);
+  }
+
+  public void receive(String from, CopyPiece piece, long nowMs) {
+    Transfer transfer = transfers[Math.floorMod(piece.getShard(), Shards.COUNT)];
+    if (transfer == null
+        || !transfer.owner.equals(from)
+        || transfer.id != piece.getCopy()
+        || transfer.number != piece.getNumber()) {
+      return;
+    }
+    if (transfer.tries == 1) {
+      pace.onAnswer(piece.getSerializedSize(), nowMs - transfer.askedMs);
+    }
+    transfer.tries = 0;
+    transfer.pauseMs = NOT_YET_INTERVAL_MS;
+    if (piece.getStage() == CopyPiece.Stage.UNKNOWN) {
+      giveUp(transfer, nowMs);
+    } else if (piece.getStage() == CopyPiece.Stage.WHOLE) {
+      transfer.wholeMs = Math.min(transfer.wholeMs, nowMs);
+    } else if (piece.getStage() == CopyPiece.Stage.KEYS
+        && own.dispatcher().canRead(piece.getCatalog())) {
+      transfer.number++;
+      transfer.pauseMs = PIECE_INTERVAL_MS;
+      transfer.isStoring = true;
+      transfer.copy.take(piece, () -> transfer.isStoring = false, nowMs);
+    }
+  }
+
+  public void poll(long nowMs) {
+    long unfinished = own.recovery().unfinished();
+    transfers().forEach(it -> advance(it, unfinished, nowMs));
+    held = findHeld();
+    completed = (completed | held) & own.dispatcher().owned();
+    long lacking = wanted & ~held & ~transferring;
+    long underWay = transfers().filter(it -> !it.copy.hasAllKeys()).count();
+    for (; lacking != Shards.NONE && underWay < MOST_UNDER_WAY; underWay++) {
+      lastBegun =
+          (lastBegun + 1 + Long.numberOfTrailingZeros(Long.rotateRight(lacking, lastBegun + 1)))
+              % Shards.COUNT;
+      lacking &= ~Shards.only(lastBegun);
+      if (!owners.get(lastBegun).isEmpty()) {
+        lastId = Math.max(lastId + 1, nowMs);
+        transfers[lastBegun] =
+            new Transfer(new IncomingCopy(lastBegun, own), owners.get(lastBegun), lastId);
+        transferring |= Shards.only(lastBegun);
+      }
+    }
+  }
+
+  /** Call it about once a second in the standby team. */
+  public void followCheckpoints() {
+    Shards.forEach(
+        own.dispatcher().owned() & ~transferring,
+        shard -> {
+          Command.Checkpoint logged = own.alertLog().checkpointOf(shard);
+          if (logged.seats() == own.seats()) {
+            own.dispatcher().shard(shard).followOwner(logged);
+          }
+        });
+  }
+
+  private void advance(Transfer transfer, long unfinished, long nowMs) {
+    IncomingCopy copy = transfer.copy;
+    boolean isDue =
+        Math.abs(nowMs - transfer.askedMs) >= (transfer.tries > 0 ? REPEAT_MS : transfer.pauseMs);
+    if (copy.isBroken()
+        || copy.heldStatements() > MOST_HELD_STATEMENTS
+        || (copy.hasBegun() && Shards.contains(unfinished, copy.shard))) {
+      if (isDue) {
+        giveUp(transfer, nowMs);
+      }
+    } else if (transfer.wholeMs == Time.MAX_TIME) {
+      if (isDue && !copy.hasBegun() && transfer.tries == 0 && transfer.pauseMs > 0) {
+        // It was refused, and another shard has its turn.
+        giveUp(transfer, nowMs);
+      } else if (isDue && !transfer.isStoring && own.dispatcher().quota().hasRoomForCopy()) {
+        ask(transfer, nowMs);
+      }
+    } else if (copy.isReached()) {
+      copy.finish(nowMs);
+      copy.lackedByOwner().forEach(position -> excused[position] |= Shards.only(copy.shard));
+      end(copy.shard);
+    } else if (Math.abs(nowMs - transfer.wholeMs) > Timeouts.PATIENCE_MS) {
+      copy.skipLostReports();
+      giveUp(transfer, nowMs);
+    }
+  }
+
+  private void ask(Transfer transfer, long nowMs) {
+    transfer.askedMs = nowMs;
+    transfer.tries++;
+    CopyQuestion.Builder question =
+        CopyQuestion.newBuilder()
+            .setShard(transfer.copy.shard)
+            .setCopy(transfer.id)
+            .setNumber(transfer.number)
+            .setMostBytes(limits.bytes(pace.bytes()))
+            .setKeyForm(CopiedPage.FORM)
+            .setSeats(own.seats())
+            .setSites(own.streams().all().size());
+    send.accept(
+        transfer.owner,
+        new Message.Envelope(MessageBody.newBuilder().setCopyQuestion(question).build()));
+  }
+
+  private void giveUp(Transfer transfer, long nowMs) {
+    if (transfer.copy.hasBegun()) {
+      own.drop(Shards.only(transfer.copy.shard), nowMs);
+    }
+    end(transfer.copy.shard);
+  }
+
+  private void end(int shard) {
+    transfers[shard] = null;
+    transferring &= ~Shards.only(shard);
+  }
+
+  private Stream<Transfer> transfers() {
+    return transferring == Shards.NONE
+        ? Stream.empty()
+        : Arrays.stream(transfers).filter(Objects::nonNull);
+  }
+}
