@@ -317,7 +317,7 @@ final class Nemesis {
     machine.reboot();
   }
 
-  private void pause(long spanMs, Machine machine) {
+  void pause(long spanMs, Machine machine) {
     machine.pause();
     world.timeline.after(spanMs, machine::resume);
   }

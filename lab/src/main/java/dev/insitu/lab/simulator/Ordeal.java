@@ -89,6 +89,12 @@ public final class Ordeal {
    */
   public static final long FIRST_MIXED_SEED = 2_000_000_000_000L;
 
+  /** Added to any seed above, it gives the same rules and traffic with {@link StandbyFaults}. */
+  public static final long WITH_STANDBY_FAULTS = 10_000_000_000_000L;
+
+  /** Added to one, it gives the same run with no standby, so that every takeover is cold. */
+  public static final long WITHOUT_STANDBY = 2 * WITH_STANDBY_FAULTS;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -111,6 +117,7 @@ public final class Ordeal {
   private final boolean repeatsTakeovers;
   private final boolean losesProposals;
   private final boolean isMixed;
+  private final @Nullable SplittableRandom forStandby;
   private final long spanMs;
   private final Workload workload;
   private final ExtremeKeys extremeKeys;
@@ -134,7 +141,10 @@ public final class Ordeal {
    * With {@code apart}, no fault begins within seconds of another beginning or ending. The diary,
    * if there is one, is told of every fault, message and record.
    */
-  public Ordeal(long seed, boolean apart, @Nullable Consumer<String> diary) {
+  public Ordeal(long fullSeed, boolean apart, @Nullable Consumer<String> diary) {
+    long seed = fullSeed % WITH_STANDBY_FAULTS;
+    this.forStandby =
+        fullSeed - seed == WITH_STANDBY_FAULTS ? new SplittableRandom(fullSeed) : null;
     this.apart = apart;
     SplittableRandom forRange = new SplittableRandom(53 * seed + 37);
     boolean isFullRange = seed >= FIRST_FULL_SEED && seed < FIRST_CRAMPED_COORDINATOR_SEED;
@@ -216,6 +226,7 @@ public final class Ordeal {
             this::nowMs,
             hasDiary ? this.diary : null);
     keyFloods.limit(world, history);
+    world.hasStandby = fullSeed < WITHOUT_STANDBY;
     world.breaches = history::breached;
     world.listener = new ReceivedPushes(world, history, this::nowMs);
     this.fullSites = isFull ? new FullSites(forRange.split(), world, this.diary) : null;
@@ -284,6 +295,9 @@ public final class Ordeal {
     if (isMixed) {
       new MixedKeys(world, random.split(), senders, this::nowMs, diary).plan(nemesis, spanMs);
       new Losses(world, random.split(), nemesis, senders, history, this::nowMs).plan(spanMs);
+    }
+    if (forStandby != null) {
+      new StandbyFaults(world, forStandby, nemesis, diary).plan(spanMs);
     }
     nemesis.start();
     if (losesProposals) {
