@@ -10,6 +10,7 @@ import dev.insitu.lab.bench.BenchReport;
 import dev.insitu.lab.bench.FaultPlan;
 import dev.insitu.lab.bench.FaultPlan.Aim;
 import dev.insitu.lab.bench.FaultPlan.Harm;
+import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.history.Violation.Kind;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.TrafficSpec;
@@ -19,6 +20,7 @@ import java.io.InputStream;
 import java.net.URL;
 import java.net.URLConnection;
 import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -120,6 +122,42 @@ class RunningClusterTest {
     }
     assertThat(status.exitCode()).isEqualTo(Failures.FOUND_WANTING);
     assertThat(status.out()).contains("Bring back s1b.", "Bring back c2.");
+  }
+
+  @Test
+  void aHandoverMovesTheWorkToTheStandbyOnceAndIsRecorded() throws Exception {
+    JsonNode before = cluster.run("standby", "--wait", 60, "--json").json();
+    String from = before.get("active").asText();
+    String to = before.get("team").asText();
+    assertThat(cluster.run("status").out()).contains("The standby at " + to + " is warm");
+
+    for (int call = 0; call < 2; call++) {
+      assertThat(cluster.run("hand-over", from).out()).contains(to + " are active");
+    }
+    assertThat(cluster.run("standby", "--wait", 60).out()).contains("standby at " + from);
+    assertThat(cluster.run("audit", "--kind", "cluster").out()).containsOnlyOnce("hand-over");
+    List<String> metrics = cluster.coordinators().textFromEach("/metrics");
+    assertThat(metrics).filteredOn(it -> it.contains("insitu_coordinator_standby 1")).hasSize(1);
+    assertThat(metrics).filteredOn(it -> it.contains("insitu_detection_share 0.0")).hasSize(2);
+  }
+
+  @Test
+  void aCoordinatorThatIsStoppedHandsOverFirst() throws Exception {
+    String from = cluster.run("standby", "--wait", 60, "--json").json().get("active").asText();
+    LocalNode owner =
+        cluster.processes().nodes().stream()
+            .filter(node -> node.place().equals(from))
+            .findFirst()
+            .orElseThrow();
+    Path log = cluster.folder().resolve("nodes/" + owner.name() + "/node.log");
+    int earlier = Files.readString(log).length();
+    ProcessHandle process = ProcessHandle.of(owner.pid()).orElseThrow();
+    process.destroy();
+    process.onExit().join();
+    String lastWords = Files.readString(log).substring(earlier);
+    cluster.processes().start(owner.name());
+
+    assertThat(lastWords).contains("This coordinator stops, and has handed its work over");
   }
 
   @Test

@@ -3,8 +3,10 @@ package dev.insitu.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.client.Nodes;
 import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.LocalCluster;
+import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -34,6 +36,12 @@ record TestCluster(Path folder, LocalCluster processes) {
     Run run = attempt(arguments);
     assertThat(run.exitCode()).as(run.err()).isZero();
     return run;
+  }
+
+  Nodes coordinators() throws IOException {
+    List<String> urls =
+        processes.nodes().stream().filter(it -> it.site() == null).map(LocalNode::url).toList();
+    return new Nodes(urls, processes.token(), null);
   }
 
   Path file(String name, String content) throws IOException {

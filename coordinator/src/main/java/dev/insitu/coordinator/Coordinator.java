@@ -21,6 +21,7 @@ import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.KeyStatus;
@@ -160,11 +161,12 @@ public final class Coordinator {
    * The shards that this coordinator owns, and for which some heard site's snapshot is unfinished.
    */
   public long loadingShards() {
-    return pipeline.loadingShards();
+    return pipeline.loadingShards() & ownedShards();
   }
 
+  /** The shards whose verdicts it gives. A member of the standby team has none. */
   public long ownedShards() {
-    return pipeline.shards().owned();
+    return isActive() ? pipeline.shards().owned() : Shards.NONE;
   }
 
   /** The shards of which it has nothing to load or to copy. */
@@ -258,7 +260,7 @@ public final class Coordinator {
   }
 
   public Progress progress(long nowMs) {
-    return pipeline.progress(nowMs);
+    return isActive() ? pipeline.progress(nowMs) : Progress.NONE;
   }
 
   /** The listener gets the latency of each of this coordinator's alerts, in milliseconds. */

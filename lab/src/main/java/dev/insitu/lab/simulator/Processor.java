@@ -109,7 +109,7 @@ final class Processor {
                 : contents.items() * ROUTE_ITEM),
         () -> {
           if (!measured && machine instanceof CoordinatorMachine owner) {
-            long owned = owner.coordinator().ownedShards();
+            long owned = owner.coordinator().liveness().view().work().owned();
             int statements = 0;
             for (byte shard : contents.shards()) {
               statements += Shards.contains(owned, shard) ? 1 : 0;

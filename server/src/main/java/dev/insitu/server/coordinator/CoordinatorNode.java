@@ -58,6 +58,12 @@ public final class CoordinatorNode implements Role {
             runtime.core()::fail);
     livenessThread = runtime.newThread("liveness");
     coordinator = newCoordinator();
+    // Saves the feed's bytes and the standby's memory. It is off because every takeover is then
+    // cold, and alerts are late for as long as it loads. Turn it on, at all coordinators, only to
+    // measure that. See journal/who-is-warm.md.
+    if (Boolean.getBoolean("insitu.noStandby")) {
+      coordinator.useNoStandby();
+    }
 
     monitor = new CoordinatorMonitor(runtime, logService, coordinator, workers);
     service = new CoordinatorService(runtime, logService, coordinator, monitor, workers);

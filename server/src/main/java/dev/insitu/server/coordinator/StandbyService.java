@@ -8,6 +8,7 @@ import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.StandbyStatus;
 import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -91,11 +92,22 @@ final class StandbyService implements StandbyApi {
    * its team, and another voter leads the alert log. What can't be had in a moment is given up.
    */
   CompletableFuture<?> leave() {
+    boolean wasOwner = isOwner();
     liveness.leave();
-    return await(
-            () -> !liveness.view().assignment().active() || !status().isWarm(),
-            Timeouts.HANDOVER_MS)
-        .thenCompose(handedOver -> leaveLog());
+    return await(() -> !isOwner() || !status().isWarm(), Timeouts.HANDOVER_MS)
+        .thenCompose(ended -> leaveLog())
+        .thenRun(
+            () -> {
+              if (isOwner()) {
+                LOG.warn("This coordinator stops, and no warm standby has taken over from it");
+              } else if (wasOwner) {
+                LOG.info("This coordinator stops, and has handed its work over");
+              }
+            });
+  }
+
+  private boolean isOwner() {
+    return liveness.view().assignment().owned() != Shards.NONE;
   }
 
   private CompletableFuture<Boolean> leaveLog() {
