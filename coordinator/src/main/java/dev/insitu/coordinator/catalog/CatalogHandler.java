@@ -174,7 +174,7 @@ public final class CatalogHandler implements StateHandler {
     change(batch, book -> book.versions().change(change, leastVersionAt(change.getAtMs())));
     if (change.hasSet()) {
       // The last put of a set may activate it.
-      gaps.extendGapsForEvents(batch, change.getAtMs() + RuleSupervisor.NOTICE_MS);
+      gaps.extendGapsForEvents(batch, change.getAtMs() + Rulebook.NOTICE_MS);
     }
   }
 

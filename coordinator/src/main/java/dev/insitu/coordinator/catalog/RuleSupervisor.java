@@ -31,9 +31,6 @@ import org.jspecify.annotations.Nullable;
  * simply goes on. Any other owner of shards only logs the lags of its own.
  */
 public final class RuleSupervisor {
-  /** Time for an activation to reach the other coordinators before it takes effect. */
-  static final long NOTICE_MS = 1_000;
-
   /** Leaves time for the notice and for a takeover, within the minute that users are promised. */
   public static final long LONGEST_PREPARATION_MS = 55_000;
 
@@ -214,7 +211,7 @@ public final class RuleSupervisor {
         }
       }
     }
-    return new Command.ActivateRule(id.name(), id.version(), atMs + NOTICE_MS);
+    return new Command.ActivateRule(id.name(), id.version(), atMs + Rulebook.NOTICE_MS);
   }
 
   private void noteRetiredLags(EvaluationContext context) {
@@ -324,7 +321,8 @@ public final class RuleSupervisor {
         && !alertLog.ruleSet().awaitsItsSet(name)) {
       proposer.propose(progress);
       watch.ticket =
-          proposer.propose(new Command.ActivateRule(name, member.version(), nowMs + NOTICE_MS));
+          proposer.propose(
+              new Command.ActivateRule(name, member.version(), nowMs + Rulebook.NOTICE_MS));
     } else if (!progress.equals(logged) && nowMs - watch.loggedMs >= Timeouts.ALERT_DEADLINE_MS) {
       watch.loggedMs = nowMs;
       watch.knownLagMs = progress.lagMs();

@@ -37,6 +37,8 @@ import java.util.zip.CRC32C;
  * them. It depends on nothing but its commands.
  */
 public final class Rulebook {
+  /** Time for an activation to reach the other coordinators before it takes effect. */
+  static final long NOTICE_MS = 1_000;
 
   private final Map<String, Schema> streams = new LinkedHashMap<>();
 

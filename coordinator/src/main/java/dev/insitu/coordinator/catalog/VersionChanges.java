@@ -72,7 +72,7 @@ public final class VersionChanges {
               .addAllEarlierSets(
                   change.getKeepsSets() ? otherSetsOf(after, change.getSet()) : List.of())
               .build());
-      activateSetOf(after, atMs + RuleSupervisor.NOTICE_MS);
+      activateSetOf(after, atMs + Rulebook.NOTICE_MS);
     }
   }
 

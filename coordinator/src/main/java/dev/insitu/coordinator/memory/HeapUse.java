@@ -1,12 +1,9 @@
 package dev.insitu.coordinator.memory;
 
-import dev.insitu.coordinator.shard.LaneState;
-import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.cluster.Shards;
-import java.util.Collection;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Collectors;
@@ -18,7 +15,7 @@ import java.util.stream.IntStream;
  * use.
  */
 public final class HeapUse {
-  /** About what an {@link OpenKey} takes beside the key's state, with its places in the queues. */
+  /** About what an open key takes beside the key's state, with its places in the queues. */
   public static final int OPEN_KEY_BYTES = 1280;
 
   /** About what the lookup of a parked key takes in the queues. */
@@ -34,17 +31,8 @@ public final class HeapUse {
     IntStream.range(0, Shards.COUNT).forEach(this::forget);
   }
 
-  void note(int shard, Collection<LaneState> lanes, SiteIds sites) {
-    long[] bySeat = new long[sites.seats()];
-    for (LaneState lane : lanes) {
-      lane.addHeldBytes(bySeat);
-      lane.open().addOpenBytes(bySeat);
-    }
-    // All lanes of a shard share their lookups, which are laid on the site that holds the most.
-    int lookups = 0;
-    for (LaneState lane : lanes) {
-      lookups = Math.max(lookups, lane.coverage().lookupsForParked());
-    }
+  /** The lookups of parked keys are laid on the site that holds the most. */
+  void note(int shard, long[] bySeat, int lookups) {
     long bytes = 0;
     int heaviest = 0;
     for (int seat = 0; seat < bySeat.length; seat++) {

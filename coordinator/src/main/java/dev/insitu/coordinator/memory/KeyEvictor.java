@@ -88,7 +88,15 @@ public final class KeyEvictor {
   /** Tells the other shards and the sites' quotas what this one holds now. It walks no keys. */
   private void count() {
     countedBytes = heapBytes();
-    environment.memory().use().note(shard, lanes.values(), environment.sites());
+    long[] bySeat = new long[environment.sites().seats()];
+    int lookups = 0;
+    for (LaneState lane : lanes.values()) {
+      lane.addHeldBytes(bySeat);
+      lane.open().addOpenBytes(bySeat);
+      // All lanes of a shard share their lookups.
+      lookups = Math.max(lookups, lane.coverage().lookupsForParked());
+    }
+    environment.memory().use().note(shard, bySeat, lookups);
     isCounted = true;
   }
 

@@ -115,7 +115,7 @@ final class IndexView {
   }
 
   /** The marks that stand in for events of any key. As a rule there are none. */
-  List<KeyTrace.StandIn> ofAnyKey() {
+  List<SentIndex.StandIn> ofAnyKey() {
     return withAnyKey.isEmpty()
         ? List.of()
         : withAnyKey.stream().map(chunk -> Objects.requireNonNull(chunk.ofAnyKey())).toList();

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.coordinator.sent.SentIndex.StandIn;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -35,9 +36,6 @@ final class KeyTrace {
 
   /** A run of events that may be relevant to a rule. */
   private record Doubt(SentEvent run, LaneRule rule) {}
-
-  /** It was logged in this beat, ahead of its events. */
-  record StandIn(Mark mark, long beat) {}
 
   final String key;
 

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * is asking about, at eight bytes for each event, and all shards share it. Safe for concurrent use.
  */
 final class SentIndex {
+  /** A mark that was logged in this beat, ahead of its events. */
+  record StandIn(Mark mark, long beat) {}
+
   /** A chunk is dropped once the log has settled so many times since its last use. */
   private static final int MOST_IDLE_ROUNDS = 2;
 
@@ -58,7 +61,7 @@ final class SentIndex {
     private volatile @Nullable Span untold;
 
     /** All its marks {@link Keying#isOfAnyKey of any key} as one, with the beat of the last. */
-    private volatile KeyTrace.@Nullable StandIn ofAnyKey;
+    private volatile @Nullable StandIn ofAnyKey;
 
     /** How many rows have arrived so far. */
     private final AtomicInteger arrivals = new AtomicInteger();
@@ -81,7 +84,7 @@ final class SentIndex {
       return untold;
     }
 
-    KeyTrace.@Nullable StandIn ofAnyKey() {
+    @Nullable StandIn ofAnyKey() {
       return ofAnyKey;
     }
 
@@ -149,12 +152,11 @@ final class SentIndex {
     }
 
     private synchronized void addOfAnyKey(Mark mark, long beat) {
-      KeyTrace.StandIn old = Objects.requireNonNullElse(ofAnyKey, new KeyTrace.StandIn(mark, beat));
+      StandIn old = Objects.requireNonNullElse(ofAnyKey, new StandIn(mark, beat));
       Span span =
           new Span(mark.firstMs(), mark.lastMs())
               .hull(new Span(old.mark().firstMs(), old.mark().lastMs()));
-      ofAnyKey =
-          new KeyTrace.StandIn(Keying.markOfAnyKey(mark.site(), span), Math.max(old.beat(), beat));
+      ofAnyKey = new StandIn(Keying.markOfAnyKey(mark.site(), span), Math.max(old.beat(), beat));
     }
   }
 

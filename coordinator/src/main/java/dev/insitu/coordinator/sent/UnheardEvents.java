@@ -147,7 +147,7 @@ public final class UnheardEvents {
       return rule.rule().waitsForAllSites();
     }
     follow(context.unheard(), span.firstMs());
-    for (KeyTrace.StandIn standIn : view.ofAnyKey()) {
+    for (SentIndex.StandIn standIn : view.ofAnyKey()) {
       Mark mark = standIn.mark();
       if (mark.meets(span.firstMs(), span.lastMs())
           && rule.rule().covers(mark.site())
@@ -211,7 +211,7 @@ public final class UnheardEvents {
     Predicate<Mark> isInSpan = mark -> mark.meets(span.firstMs(), span.lastMs());
     Predicate<Mark> isOfRule = mark -> mark.relevance().equals(rule.relevance());
     Stream<Mark> withoutEvents =
-        Stream.concat(trace.logged.stream(), trace.standIns.stream().map(KeyTrace.StandIn::mark))
+        Stream.concat(trace.logged.stream(), trace.standIns.stream().map(SentIndex.StandIn::mark))
             .flatMap(mark -> counted(mark, rule, context));
     Stream<Mark> doubtful =
         Stream.concat(trace.doubtful().stream().filter(isOfRule), withoutEvents);

@@ -409,7 +409,7 @@ final class ShardProcessor {
     for (LaneEvaluator lane : evaluators.values()) {
       keys += lane.state.size();
       openKeys += lane.state.open().size() + lane.state.parked().size();
-      OwedWork.collect(lane.state, owedReplay.sinceMs(), owed);
+      OwedWorkCounter.collect(lane.state, owedReplay.sinceMs(), owed);
       lane.state.addHeldBytes(heldBytes);
       pulls.put(lane.state.id(), lane.pulls());
       lane.collectCostly(costlyKeys);
