@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.alerts;
 
-import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.gaps.SettledBeats;
@@ -33,6 +32,12 @@ import java.util.Optional;
  * coordinators may propose the same one, any number of times.
  */
 public final class AlertHandler implements StateHandler {
+  /** State that follows from the alerts, and is written together with each. */
+  public interface Listener {
+    /** Takes an alert or a revision that is about to be published at this offset. */
+    void onPublishing(Batch batch, long offset, Command.Alert alert);
+  }
+
   /** Alerts pay for the sweep of their index as they come, at two rows each. */
   private static final int ALERTS_PER_SWEEP = 256;
 
@@ -48,7 +53,7 @@ public final class AlertHandler implements StateHandler {
   private final HeardHandler heard;
   private final GapHandler gaps;
   private final SentLog sent;
-  private final CaseHandler cases;
+  private final List<Listener> listeners = new ArrayList<>();
   private final AlertedEndsIndex alerted;
   private final UnrevisedAlerts unrevised;
   private final CountedEvents counted;
@@ -62,8 +67,7 @@ public final class AlertHandler implements StateHandler {
       SettledBeats settled,
       HeardHandler heard,
       GapHandler gaps,
-      SentLog sent,
-      CaseHandler cases) {
+      SentLog sent) {
     this.topology = topology;
     this.store = store;
     this.records = records;
@@ -73,10 +77,13 @@ public final class AlertHandler implements StateHandler {
     this.heard = heard;
     this.gaps = gaps;
     this.sent = sent;
-    this.cases = cases;
     alerted = new AlertedEndsIndex(store);
     unrevised = new UnrevisedAlerts(store);
     counted = new CountedEvents(store);
+  }
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
   }
 
   @Override
@@ -189,7 +196,7 @@ public final class AlertHandler implements StateHandler {
       unrevised.add(batch, records.written(), alert);
     }
     sent.format8().onPublished(records.written(), alert);
-    cases.file(batch, records.written(), alert);
+    listeners.forEach(listener -> listener.onPublishing(batch, records.written(), alert));
     catalog.rulebook().noteAlerted(batch, alert);
     records.append(batch, alert);
     // A revision may be as of a beat that only its returning site has closed.

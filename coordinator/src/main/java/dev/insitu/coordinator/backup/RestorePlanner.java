@@ -4,6 +4,7 @@ import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.cases.CaseMerge;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.catalog.RuleHistory;
@@ -96,7 +97,10 @@ public final class RestorePlanner {
   public RestorePlanner(AlertLogStateMachine state, BackupHead head) {
     this.state = state;
     this.head = head;
-    turn = state.restoreTurn().toBuilder().setPlan(ThreadLocalRandom.current().nextLong()).build();
+    turn =
+        state.extension(RestoreHandler.class).turn().toBuilder()
+            .setPlan(ThreadLocalRandom.current().nextLong())
+            .build();
   }
 
   public List<Command> commands() {
@@ -114,7 +118,7 @@ public final class RestorePlanner {
   public boolean wasOvertaken() {
     return commands.stream()
             .anyMatch(it -> ((Command.Envelope) it).body().getRestoreRecords().hasTurn())
-        && state.restoreTurn().getPlan() != turn.getPlan();
+        && state.extension(RestoreHandler.class).turn().getPlan() != turn.getPlan();
   }
 
   public void plan(BackupPiece piece, long nowMs) {
@@ -308,7 +312,8 @@ public final class RestorePlanner {
   }
 
   private boolean holds(SavedCase part) {
-    return !new CaseMerge(state.cases().rows(), state.records(), state.ruleSet(), part)
+    return !new CaseMerge(
+            state.extension(CaseHandler.class).rows(), state.records(), state.ruleSet(), part)
         .changesAnything();
   }
 

@@ -8,8 +8,6 @@ import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.WebhookHandler;
 import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.audit.TokenFacts;
-import dev.insitu.coordinator.backup.RestoreHandler;
-import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.catalog.CatalogHandler;
 import dev.insitu.coordinator.catalog.CatalogState;
 import dev.insitu.coordinator.catalog.RuleHistory;
@@ -37,7 +35,6 @@ import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.Namesake;
-import dev.insitu.protocol.proto.RestoreTurn;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
@@ -46,11 +43,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.Function;
 
 /**
  * The state of the coordinators' replicated log. Each kind of state has a {@link StateHandler},
  * which also explains the methods that read it here. To add state, add a handler to the
- * constructor.
+ * constructor, or {@link #extend} it from another module.
  *
  * <p>One thread calls {@link #apply} and {@link #load}. Any thread may call the rest, and none of
  * those calls waits for the writer. To learn of a change, poll.
@@ -59,6 +57,16 @@ import java.util.OptionalLong;
  * copy of the store is a snapshot, and taking one need not stop the writer.
  */
 public final class AlertLogStateMachine {
+  /** What the handlers of other modules build on. */
+  public record Parts(
+      KeyValueStore store,
+      StateMaps maps,
+      RecordLog records,
+      CatalogState catalog,
+      AlertHandler alerts,
+      CatalogHandler rules,
+      GapHandler gaps) {}
+
   private static final byte[] POSITION_ROW = Rows.of("position");
 
   private final KeyValueStore store;
@@ -78,13 +86,11 @@ public final class AlertLogStateMachine {
   private final PendingRows pending;
   private final SentLog sent;
   private final AlertHandler alerts;
-  private final CaseHandler cases;
   private final CheckpointHandler checkpoints;
   private final WebhookHandler webhook;
   private final AuditTrail audit;
   private final TokenFacts tokens;
   private final ChangeHandler changes;
-  private final RestoreHandler restores;
 
   private volatile long appliedIndex;
 
@@ -104,11 +110,8 @@ public final class AlertLogStateMachine {
     losses = add(new LossHandler(maps, records, catalog, settled, gaps, this::appliedIndex));
     pending = add(new PendingRows(store));
     sent = new SentLog(store, records, catalog, this::appliedIndex);
-    cases = add(new CaseHandler(store, maps, records, catalog));
     alerts =
-        add(
-            new AlertHandler(
-                topology, store, records, catalog, sites, settled, heard, gaps, sent, cases));
+        add(new AlertHandler(topology, store, records, catalog, sites, settled, heard, gaps, sent));
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
     // It loads after the catalog, whose level it reads.
     add(sent);
@@ -118,7 +121,6 @@ public final class AlertLogStateMachine {
     audit = add(new AuditTrail(store));
     tokens = add(new TokenFacts(maps));
     changes = add(new ChangeHandler(store, router));
-    restores = add(new RestoreHandler(maps, records, alerts, cases, rules, gaps));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
     load();
@@ -128,6 +130,23 @@ public final class AlertLogStateMachine {
     handlers.add(handler);
     handler.register(router);
     return handler;
+  }
+
+  /** Adds a handler and loads its state. Every replica must add the same, before it applies. */
+  public <H extends StateHandler> H extend(Function<Parts, H> maker) {
+    H handler = add(maker.apply(new Parts(store, maps, records, catalog, alerts, rules, gaps)));
+    maps.load(store);
+    handler.load();
+    return handler;
+  }
+
+  /** The handler of this class that {@link #extend} has added. */
+  public <H extends StateHandler> H extension(Class<H> kind) {
+    return handlers.stream()
+        .filter(kind::isInstance)
+        .map(kind::cast)
+        .findFirst()
+        .orElseThrow(() -> new IllegalStateException("this log has no " + kind.getSimpleName()));
   }
 
   // Writing.
@@ -226,10 +245,6 @@ public final class AlertLogStateMachine {
     return records.of(Shadow.isShadow(alert.rule())).isRestored(offset);
   }
 
-  public RestoreTurn restoreTurn() {
-    return restores.turn();
-  }
-
   public AlertedEnds alertedEnds(String rule, String key) {
     return alerts.alertedEnds(rule, key);
   }
@@ -248,10 +263,6 @@ public final class AlertLogStateMachine {
 
   public Command.Posted postedTo(String name) {
     return webhook.postedTo(name);
-  }
-
-  public CaseHandler cases() {
-    return cases;
   }
 
   public AuditTrail audit() {

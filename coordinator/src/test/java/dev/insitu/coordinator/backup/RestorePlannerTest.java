@@ -8,8 +8,8 @@ import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.cases.CaseRows;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.coordinator.log.TestLog;
@@ -93,7 +93,8 @@ class RestorePlannerTest {
 
     restore(other, split);
 
-    assertThat(other.state.cases().tallies()).isEqualTo(original.state.cases().tallies());
+    assertThat(other.state.extension(CaseHandler.class).tallies())
+        .isEqualTo(original.state.extension(CaseHandler.class).tallies());
   }
 
   @Test
@@ -109,7 +110,8 @@ class RestorePlannerTest {
     assertThat(backUp(otherStore))
         .filteredOn(BackupPiece::hasCases)
         .isEqualTo(backup.stream().filter(BackupPiece::hasCases).toList());
-    assertThat(other.state.cases().tallies()).isEqualTo(original.state.cases().tallies());
+    assertThat(other.state.extension(CaseHandler.class).tallies())
+        .isEqualTo(original.state.extension(CaseHandler.class).tallies());
     assertThat(other.apply(numbered(ALERTS - 1))).isFalse();
   }
 
@@ -122,7 +124,8 @@ class RestorePlannerTest {
     restore(other, backup);
 
     assertThat(idsIn(other)).isEqualTo(idsIn(original));
-    assertThat(other.state.cases().tallies()).isEqualTo(original.state.cases().tallies());
+    assertThat(other.state.extension(CaseHandler.class).tallies())
+        .isEqualTo(original.state.extension(CaseHandler.class).tallies());
     assertEveryCaseNamesItsRecords(other, ALERTS);
   }
 
@@ -132,7 +135,7 @@ class RestorePlannerTest {
     other.apply(new Command.Restored(1, NOW_MS), numbered(8001), numbered(8003), numbered(4001));
     other
         .state
-        .cases()
+        .extension(CaseHandler.class)
         .rows()
         .from(0, 9)
         .forEach(one -> edit(other, one.getId(), CaseEdit.newBuilder().setComment("seen")));
@@ -170,7 +173,7 @@ class RestorePlannerTest {
         .last()
         .matches(it -> it.record() instanceof Command.Gap);
     assertEveryCaseNamesItsRecords(other, 1500 + ALERTS);
-    RecordLog reopened = new AlertLogStateMachine(TestLog.TOPOLOGY, otherStore).records();
+    RecordLog reopened = Casework.openLog(TestLog.TOPOLOGY, otherStore).records();
     for (long sinceMs = 0; sinceMs < NOW_MS; sinceMs += 500_000) {
       for (String key : Arrays.asList(null, "hot")) {
         AlertFilter filter = new AlertFilter(null, key, sinceMs, sinceMs + 600_000);
@@ -262,11 +265,11 @@ class RestorePlannerTest {
         new Command.Restored(1, NOW_MS),
         new Command.Alert(
             false, "each", 1, "calls", "ana", 5, 1, NOW_MS, NOW_MS, List.of(), List.of()));
-    assertThat(other.state.cases().rows().find(1)).isEmpty();
+    assertThat(other.state.extension(CaseHandler.class).rows().find(1)).isEmpty();
 
     restore(other, backUp(lost));
 
-    List<Case> cases = other.state.cases().rows().from(0, 9);
+    List<Case> cases = other.state.extension(CaseHandler.class).rows().from(0, 9);
     assertThat(cases).map(CaseRows::alertCount).containsExactly(1L);
     KnownBug.breaks(() -> assertThat(cases).map(Case::getId).containsExactly(1L));
   }
@@ -282,7 +285,7 @@ class RestorePlannerTest {
     edit(other, 1, CaseEdit.newBuilder().setStatus(CaseStatus.CASE_OPEN));
     restore(copy, backUp(otherStore));
 
-    assertThat(copy.state.cases().rows().from(0, 9))
+    assertThat(copy.state.extension(CaseHandler.class).rows().from(0, 9))
         .map(one -> List.of(one.getId(), one.getStatus(), CaseRows.alertCount(one)).toString())
         .containsExactly("[1, CASE_OPEN, 1]", "[2, CASE_FRAUD, 1]");
   }
@@ -392,7 +395,7 @@ class RestorePlannerTest {
   }
 
   private static void assertEveryCaseNamesItsRecords(TestLog log, int alerts) {
-    CaseRows rows = log.state.cases().rows();
+    CaseRows rows = log.state.extension(CaseHandler.class).rows();
     List<Case> cases = rows.from(0, Integer.MAX_VALUE);
     assertThat(cases.stream().mapToLong(CaseRows::alertCount).sum()).isEqualTo(alerts);
     for (Case one : cases) {

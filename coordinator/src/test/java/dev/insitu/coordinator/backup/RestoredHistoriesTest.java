@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.backup.RestorePlanner.Outcome;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.coordinator.log.InMemoryStore;
@@ -331,7 +332,7 @@ class RestoredHistoriesTest {
             .reduce((earlier, later) -> later)
             .ifPresent(last -> assertThat(one.getAssignee()).isEqualTo(last.getAssignee()));
       }
-      log.state.cases().tallies().forEach(this::assertIsTrue);
+      log.state.extension(CaseHandler.class).tallies().forEach(this::assertIsTrue);
     }
 
     private void assertFiguresAreThoseOf(List<CaseAlert> alerts, Case one) {
@@ -415,7 +416,7 @@ class RestoredHistoriesTest {
     }
 
     private CaseRows rows() {
-      return log.state.cases().rows();
+      return log.state.extension(CaseHandler.class).rows();
     }
 
     private <T> T any(List<T> choices) {

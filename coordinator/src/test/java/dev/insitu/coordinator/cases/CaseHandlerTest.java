@@ -220,7 +220,7 @@ class CaseHandlerTest {
                   .filter(one -> assignee == null || assignee.equals(one.getAssignee()))
                   .toList());
     }
-    assertThat(log.state.cases().tallies().get(0).getFraud())
+    assertThat(log.state.extension(CaseHandler.class).tallies().get(0).getFraud())
         .isEqualTo(all.stream().filter(one -> one.getStatus() == CASE_FRAUD).count());
   }
 
@@ -237,7 +237,7 @@ class CaseHandlerTest {
   }
 
   private CaseRows rows() {
-    return log.state.cases().rows();
+    return log.state.extension(CaseHandler.class).rows();
   }
 
   private List<String> all() {
@@ -251,7 +251,7 @@ class CaseHandlerTest {
   }
 
   private List<String> tallies() {
-    return log.state.cases().tallies().stream()
+    return log.state.extension(CaseHandler.class).tallies().stream()
         .map(
             it ->
                 "%s %d/%d/%d"

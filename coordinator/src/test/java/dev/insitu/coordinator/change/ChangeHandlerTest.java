@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.protobuf.ByteString;
 import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.audit.TokenFacts;
+import dev.insitu.coordinator.backup.Casework;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.protocol.catalog.Plan;
@@ -57,7 +59,7 @@ class ChangeHandlerTest {
   private static final String LIST = "hot";
 
   private final InMemoryStore store = new InMemoryStore();
-  private AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, store);
+  private AlertLogStateMachine log = Casework.openLog(TOPOLOGY, store);
   private long nowMs = 1_000;
 
   ChangeHandlerTest() {
@@ -105,7 +107,7 @@ class ChangeHandlerTest {
             .isIn(ChangeOutcome.CHANGE_MADE, ChangeOutcome.CHANGE_NO_SUCH_ENTRY);
       }
       all.get(Math.max(0, step - random.nextInt(8))).deliver().run();
-      log = random.nextInt(20) == 0 ? new AlertLogStateMachine(TOPOLOGY, store) : log;
+      log = random.nextInt(20) == 0 ? Casework.openLog(TOPOLOGY, store) : log;
 
       Set<String> model = new TreeSet<>();
       List<Asked> made =
@@ -210,7 +212,7 @@ class ChangeHandlerTest {
         .containsOnly(ChangeOutcome.CHANGE_OVERTAKEN);
     assertThat(send(held.get(3), caseEdit(CaseEdit.newBuilder().setCall(4).setComment("late"))))
         .isEqualTo(ChangeOutcome.CHANGE_MADE);
-    assertThat(log.cases().rows().openCaseOf("k")).isEmpty();
+    assertThat(log.extension(CaseHandler.class).rows().openCaseOf("k")).isEmpty();
   }
 
   @Test

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.list;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.backup.RestorePlanner;
 import dev.insitu.coordinator.change.RecoveryGate;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -321,7 +322,7 @@ class LostListTest {
   }
 
   private static AlertLogStateMachine foundedAt(long atMs, FeatureLevel level) {
-    AlertLogStateMachine fresh = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+    AlertLogStateMachine fresh = Casework.openLog(TOPOLOGY, new InMemoryStore());
     Script script = Script.parse("CREATE STREAM calls (caller TEXT);");
     List<Command> founding =
         List.of(

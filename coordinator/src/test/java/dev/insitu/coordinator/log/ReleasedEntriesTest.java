@@ -2,6 +2,7 @@ package dev.insitu.coordinator.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.CommandCodec;
@@ -53,7 +54,7 @@ class ReleasedEntriesTest {
   private static void replay(String name, ByteReader log) {
     KeyValueStore store = new InMemoryStore();
 
-    AlertLogStateMachine state = new AlertLogStateMachine(TestLog.TOPOLOGY, store);
+    AlertLogStateMachine state = Casework.openLog(TestLog.TOPOLOGY, store);
     for (byte[] entry : log.readList(log::readBytes)) {
       assertThat(CommandCodec.encode(CommandCodec.decode(entry)))
           .as("an entry of " + name)

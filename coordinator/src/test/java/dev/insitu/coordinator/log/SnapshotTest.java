@@ -4,6 +4,7 @@ import static dev.insitu.coordinator.log.TestLog.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Block;
@@ -40,7 +41,7 @@ class SnapshotTest {
     for (int written = 0; written <= batches.size(); written++) {
       KeyValueStore copy = new InMemoryStore();
       batches.subList(0, written).forEach(copy::write);
-      AlertLogStateMachine restored = new AlertLogStateMachine(TestLog.TOPOLOGY, copy);
+      AlertLogStateMachine restored = Casework.openLog(TestLog.TOPOLOGY, copy);
       for (int index = 0; index < log.entries.size(); index++) {
         restored.apply(index, log.entries.get(index));
       }

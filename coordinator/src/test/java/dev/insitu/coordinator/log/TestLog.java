@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.catalog.NamedRule;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.protocol.catalog.Plan;
@@ -36,7 +37,7 @@ public final class TestLog {
   }
 
   public TestLog(KeyValueStore store, FeatureLevel level) {
-    state = new AlertLogStateMachine(TOPOLOGY, store);
+    state = Casework.openLog(TOPOLOGY, store);
     List<String> rules = SCRIPT.rules().stream().map(Rule::text).toList();
     apply(new Command.Found("c0", 1, Plan.ADAPTIVE, SCRIPT.streams(), rules, 0, level));
   }

@@ -3,6 +3,8 @@ package dev.insitu.lab.bench;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.backup.Casework;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -45,8 +47,7 @@ public final class AlertStoreBench {
     Path folder = Files.createDirectories(Path.of(arguments[0], "store"));
     long alerts = Long.parseLong(arguments[1]);
     RocksDbStore store = new RocksDbStore(folder, false);
-    AlertLogStateMachine state =
-        new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), store);
+    AlertLogStateMachine state = Casework.openLog(new Topology(List.of(), List.of(), 500), store);
     state.apply(
         0,
         CommandCodec.encode(
@@ -92,7 +93,7 @@ public final class AlertStoreBench {
       slowest = Math.max(slowest, System.nanoTime() - start);
     }
     System.out.printf("slowest search by key: %.1f ms%n", slowest / 1e6);
-    timeCaseSearches(state.cases().rows());
+    timeCaseSearches(state.extension(CaseHandler.class).rows());
     timeCounting("from the records", records);
     start = System.nanoTime();
     long blocks = 0;

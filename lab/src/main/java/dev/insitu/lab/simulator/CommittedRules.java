@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.lab.history.History;
@@ -56,7 +57,7 @@ final class CommittedRules {
               : Script.parseRule(rule.text(), streams);
       changes.add(new Change(rule.name(), placed, 1, Time.MIN_TIME));
     }
-    AlertLogStateMachine replayed = new AlertLogStateMachine(world.topology, new InMemoryStore());
+    AlertLogStateMachine replayed = Casework.openLog(world.topology, new InMemoryStore());
     List<Command> unreplayed = new ArrayList<>();
     for (byte[] entry : world.alertLog.entries()) {
       for (Command command : CommandCodec.decode(entry)) {

@@ -4,9 +4,9 @@ import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.coordinator.memory.MemoryBudget;
@@ -240,7 +240,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
                 : new MemoryBudget(world.budgetBytes, new InMemoryKeyDisk(), world.pageStore))
             .withLeastQuota(world.leastQuotaBytes),
         this,
-        new AlertLogStateMachine(
+        Casework.openLog(
             world.topology,
             processor == null ? new InMemoryStore() : new ChargedStore(processor::chargeStore)),
         proposer,

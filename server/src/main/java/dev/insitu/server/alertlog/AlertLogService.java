@@ -8,6 +8,7 @@ import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.Retention;
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.host.Folders;
@@ -80,7 +81,7 @@ public final class AlertLogService {
     votes = config.topology().voters().contains(config.name());
     folder = config.data().resolve("alerts");
     store = openStore();
-    state = new AlertLogStateMachine(config.topology(), store);
+    state = Casework.openLog(config.topology(), store);
     replica = new AlertLogReplica(store, state, new Changes(), runtime::nowMs);
     proposer =
         new AlertProposer(

@@ -7,6 +7,7 @@ import dev.insitu.api.routes.CaseJson;
 import dev.insitu.api.routes.CasesApi;
 import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.SideThreads;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.coordinator.gaps.GapHandler;
@@ -64,7 +65,7 @@ public final class CaseService implements CasesApi {
     this.audit = audit;
     this.runtime = runtime;
     this.state = state;
-    rows = state.cases().rows();
+    rows = state.extension(CaseHandler.class).rows();
   }
 
   @Override
@@ -81,7 +82,7 @@ public final class CaseService implements CasesApi {
 
   @Override
   public CompletableFuture<List<CaseTally>> tallies() {
-    return read(state.cases()::tallies);
+    return read(state.extension(CaseHandler.class)::tallies);
   }
 
   @Override

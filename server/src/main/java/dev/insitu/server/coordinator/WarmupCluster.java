@@ -3,6 +3,7 @@ package dev.insitu.server.coordinator;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.coordinator.Coordinator;
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.catalog.CatalogSigner;
 import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
@@ -74,8 +75,7 @@ final class WarmupCluster implements Workers {
           Topology.DEFAULT_BEAT_MS);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Map<String, Site> sites = new LinkedHashMap<>();
-  private final AlertLogStateMachine alertLog =
-      new AlertLogStateMachine(topology, new InMemoryStore());
+  private final AlertLogStateMachine alertLog = Casework.openLog(topology, new InMemoryStore());
   private final AlertProposer proposer = new AlertProposer(this::appendToAlertLog);
   private Coordinator coordinator = newCoordinator();
   private final SplittableRandom random = new SplittableRandom(1);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.insitu.api.http.Problem;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.protocol.cluster.Topology;
@@ -23,7 +24,7 @@ class AlertReaderTest {
   private static final AlertFilter LATE = new AlertFilter(null, null, 1_000_000, 2_000_000, true);
 
   private final AlertLogStateMachine state =
-      new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
+      Casework.openLog(new Topology(List.of(), List.of(), 500), new InMemoryStore());
   private final CompletableFuture<Void> barrier = new CompletableFuture<>();
   private final AlertReader reader = new AlertReader(state.records(), () -> barrier);
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.insitu.api.routes.Seen;
 import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.log.InMemoryStore;
@@ -202,7 +203,7 @@ class LogWitnessesTest {
 
   /** Starts another coordinator on the same folder each time, and returns what it would propose. */
   private Optional<Command> replayWithOwnMark() {
-    AlertLogStateMachine replayed = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+    AlertLogStateMachine replayed = Casework.openLog(TOPOLOGY, new InMemoryStore());
     ServedOffset own = new ServedOffset(replayed, fileOf("coordinator"), Runnable::run);
     for (int index = 0; index < entries.size(); index++) {
       replayed.apply(index, entries.get(index));
@@ -213,7 +214,7 @@ class LogWitnessesTest {
 
   private void restartWith(int length) {
     entries.subList(length, entries.size()).clear();
-    state = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+    state = Casework.openLog(TOPOLOGY, new InMemoryStore());
     for (int index = 0; index < length; index++) {
       state.apply(index, entries.get(index));
     }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.insitu.api.http.Problem;
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
 import dev.insitu.protocol.catalog.Plan;
@@ -24,7 +25,7 @@ class RuleChangesTest {
       List.of(Script.parseStream("CREATE STREAM s (k TEXT)"));
 
   private final AlertLogStateMachine log =
-      new AlertLogStateMachine(new Topology(List.of(), List.of(), 500), new InMemoryStore());
+      Casework.openLog(new Topology(List.of(), List.of(), 500), new InMemoryStore());
 
   RuleChangesTest() {
     apply(new Command.Found("c0", 1, Plan.ADAPTIVE, STREAMS, List.of(), 0));

@@ -2,6 +2,7 @@ package dev.insitu.server.list;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.InMemoryStore;
@@ -31,7 +32,7 @@ class ListUploadTest {
           List.of(new Topology.Group("l0", List.of("c0"))),
           500);
 
-  private final AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
+  private final AlertLogStateMachine log = Casework.openLog(TOPOLOGY, new InMemoryStore());
 
   ListUploadTest() {
     List<Schema> streams = Script.parse("CREATE STREAM calls (caller TEXT);").streams();
