@@ -12,6 +12,7 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -39,7 +40,14 @@ final class GoldenCluster implements AutoCloseable {
 
   GoldenCluster(FeatureLevel level, Path root) throws IOException {
     archive = root.resolve("archive");
-    unpack(Path.of("src/test/golden/format-%d.zip".formatted(level.number())), archive);
+    Path zip = Path.of("src/test/golden/format-%d.zip".formatted(level.number()));
+    if (Files.notExists(zip)) {
+      throw new NoSuchFileException(
+          zip.toString(),
+          null,
+          "this level has no golden folder yet: run tools/make-golden-folder");
+    }
+    unpack(zip, archive);
     JsonNode stopped = Output.JSON.readTree(archive.resolve("cluster.json").toFile());
     folder = new DeploymentFolder(root.resolve("cluster"));
     ClusterSpec spec =

@@ -24,12 +24,14 @@ class GoldenFoldersTest {
   @EnumSource
   void theDataOpensWholeAndItsLevelCanBeRaised(FeatureLevel level) throws Exception {
     try (GoldenCluster cluster = new GoldenCluster(level, folder)) {
+      FeatureLevel reached = level.max(FeatureLevel.LOWEST);
       cluster.startAll();
       givesTheSameAnswers(cluster);
       finishesWhatWasUnderWay(cluster);
-      assertThat(cluster.formats()).containsExactly(level.number());
+      Caller.await(() -> cluster.formats().equals(Set.of(reached.number())));
+      assertThat(cluster.formats()).containsExactly(reached.number());
       if (level != FeatureLevel.NEWEST) {
-        raisesTheLevelOnlyWithEveryNode(cluster, level);
+        raisesTheLevelOnlyWithEveryNode(cluster, reached);
       }
       assertThat(cluster.run("upgrade").out()).contains("the newest");
       Caller.await(() -> cluster.formats().equals(Set.of(FeatureLevel.NEWEST.number())));
@@ -56,7 +58,7 @@ class GoldenFoldersTest {
   }
 
   @Test
-  void listsTokensAndCasesCanBeChangedBeforeTheLogDecidesChanges() throws Exception {
+  void listsTokensAndCasesCanBeChangedOnOldDataWithoutAnyCommandToUpgrade() throws Exception {
     try (GoldenCluster cluster = new GoldenCluster(FeatureLevel.V11, folder)) {
       cluster.startAll();
       cluster.heal();
@@ -78,7 +80,7 @@ class GoldenFoldersTest {
       assertThat(cluster.run("lists", "remove", "further", "+1").err()).contains("no such entry");
       assertThat(cluster.run("cases", "close", id, "false_alarm").err()).contains("overrule");
       assertThat(cluster.run("token", "revoke", "ana", "--json").out()).contains("revoked_at");
-      assertThat(cluster.formats()).containsExactly(11);
+      assertThat(cluster.formats()).containsExactly(FeatureLevel.LOWEST.number());
     }
   }
 
@@ -122,11 +124,6 @@ class GoldenFoldersTest {
       throws Exception {
     Caller.await(() -> cluster.run("upgrade", "--dry-run").exitCode() == 0);
     assertThat(cluster.run("upgrade", "--dry-run").out()).contains(Build.VERSION, "and can go to");
-    Path entries = Files.writeString(folder.resolve("entries.txt"), "+1\n");
-    if (!level.allows(FeatureLevel.V9)) {
-      assertThat(cluster.run("lists", "put", "further", entries).err())
-          .contains("feature level 9", "insitu upgrade");
-    }
     cluster.kill("s1c");
     Run refused = cluster.run("upgrade");
     assertThat(refused.exitCode()).isEqualTo(Failures.FOUND_WANTING);
@@ -136,8 +133,6 @@ class GoldenFoldersTest {
 
     assertThat(cluster.run("upgrade", "--without", "s1c").out())
         .contains("is now at feature level");
-    assertThat(cluster.run("lists", "put", "further", entries).err())
-        .doesNotContain("feature level");
     cluster.start("s1c");
   }
 

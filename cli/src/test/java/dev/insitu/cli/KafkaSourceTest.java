@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.ingest.KeptFields;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
@@ -195,22 +194,6 @@ class KafkaSourceTest extends KafkaFixture {
     } finally {
       switchCluster();
     }
-  }
-
-  @Test
-  void belowLevel12ANewTopicTakesOverTheBookmarksThatOlderBuildsKnow() throws Exception {
-    level = FeatureLevel.V11;
-    broker.create("old");
-    read("old", 3, KafkaFixture::event);
-    broker.createAnew("old");
-    write("old", 3, 4);
-    work("old", 1);
-    assertThat(bookmarks).containsEntry("old-0", 1L);
-
-    level = FeatureLevel.V12;
-    write("old", 4, 5);
-    work("old", 1);
-    assertThat(saved).containsExactly(0L, 1L, 2L, 3L, 4L);
   }
 
   @Test

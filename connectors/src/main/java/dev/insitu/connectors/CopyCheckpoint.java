@@ -1,6 +1,5 @@
 package dev.insitu.connectors;
 
-import dev.insitu.api.http.Problem;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 
@@ -23,11 +22,7 @@ final class CopyCheckpoint {
 
   /** It is 0 if there is no note. */
   long read() throws ExecutionException, InterruptedException {
-    try {
-      return progress.posted().get();
-    } catch (Problem belowLevel9) {
-      return 0;
-    }
+    return progress.posted().get();
   }
 
   /** Does not wait, so that no alert does. A note that failed is made again at a later call. */

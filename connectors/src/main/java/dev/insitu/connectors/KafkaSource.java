@@ -7,7 +7,6 @@ import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.ingest.Intake;
 import dev.insitu.ingest.KeptFields;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
@@ -113,9 +112,8 @@ public final class KafkaSource implements Connector {
           new PartitionStarts(
               clients, source.topic(), assignment, site.clusterMs(site.monotonicMs()));
       Map<String, Long> saved = savedBookmarks.get().get();
-      boolean isLevel12 = site.level().allows(FeatureLevel.V12);
       Map<TopicPartition, PartitionBacklog> backlogs =
-          starts.seek(new TopicBookmarks(source.topic(), saved, isLevel12), diverged);
+          starts.seek(new TopicBookmarks(source.topic(), saved), diverged);
       int partitions = clients.partitionsOf(source.topic()).size();
       if (backlogs.size() < partitions) {
         LOG.warn("Of {}, only {} can be reached and are read", source.topic(), backlogs.keySet());
@@ -277,11 +275,9 @@ public final class KafkaSource implements Connector {
     return offers;
   }
 
-  /** Below level 12 other nodes may run a build that neither answers nor reads kept fields. */
   private boolean mayLackColumns(long catalogVersion, long monotonicMs)
       throws InterruptedException {
-    return site.level().allows(FeatureLevel.V12)
-        && !coordinators.confirms(catalogVersion, monotonicMs);
+    return !coordinators.confirms(catalogVersion, monotonicMs);
   }
 
   private Intake intake() throws IOException {

@@ -21,32 +21,25 @@ final class TopicBookmarks {
   private final String topic;
   private final Map<String, Long> saved;
   private final Pattern names;
-  private final boolean isLevel12;
 
-  /**
-   * @param isLevel12 false while a member may run a build that knows only the first topic's
-   *     bookmarks. A later topic then takes those over, and none keeps a {@link ReadTrail}.
-   */
-  TopicBookmarks(String topic, Map<String, Long> saved, boolean isLevel12) {
+  TopicBookmarks(String topic, Map<String, Long> saved) {
     this.topic = topic;
     this.saved = saved;
     this.names = Pattern.compile(Pattern.quote(topic) + "-\\d+(@\\d+)?");
-    this.isLevel12 = isLevel12;
   }
 
   /** An empty backlog at the partition's bookmark, in the topic with this digest of its id. */
   PartitionBacklog backlogOf(TopicPartition partition, int digest) {
     String name = partition.toString();
     String later = name + "@" + digest;
-    boolean isLater =
-        saved.containsKey(later) || (isLevel12 && historyOf(name).isOfOtherTopicThan(digest));
+    boolean isLater = saved.containsKey(later) || historyOf(name).isOfOtherTopicThan(digest);
     return new PartitionBacklog(isLater ? later : name, digest, saved);
   }
 
   boolean hasRoomForTrails(int partitions) {
     long usedBytes = saved.keySet().stream().mapToLong(name -> name.length() + 12L).sum();
     long moreBytes = (long) partitions * ReadTrail.MOST_NOTES * (topic.length() + ENTRY_BYTES);
-    return isLevel12 && usedBytes + moreBytes <= MOST_BYTES_WITH_TRAILS;
+    return usedBytes + moreBytes <= MOST_BYTES_WITH_TRAILS;
   }
 
   /** This partition's trail in whichever other topic of the name has given the newest record. */

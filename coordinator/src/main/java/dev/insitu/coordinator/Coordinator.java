@@ -19,7 +19,6 @@ import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.shard.Workers;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.KeyStatus;
@@ -298,7 +297,7 @@ public final class Coordinator {
       bootstrap.poll(nowMs);
     }
     pipeline.flush(timeConfirmed, nowMs);
-    if (isActive() && alertLog.catalog().level().allows(FeatureLevel.V13)) {
+    if (isActive()) {
       detour.send(liveness.detoursToLog(), nowMs);
     }
     ready = view.assignment().isServing() && (ready || pipeline.shards().isReady());

@@ -1,6 +1,5 @@
 package dev.insitu.rules;
 
-import dev.insitu.rules.probability.UncertainPair;
 import dev.insitu.rules.syntax.ScriptReader;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -56,13 +55,6 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
   /** Reads a {@link Schema#storedText}, or throws a {@link RuleException}. */
   public static Schema parseStoredStream(String text) {
     return ScriptReader.storedStream(text);
-  }
-
-  /** Whether a rule has anything that nodes below level 9 can't parse. */
-  public static boolean needsLevel9(Rule rule) {
-    return (rule.body() instanceof Rule.Sequence steps
-            && UncertainPair.of(rule.stream(), rule.sites(), steps).isPresent())
-        || ScriptReader.needsLevel9(rule.text());
   }
 
   /** Whether a rule could name a list so. */

@@ -1,7 +1,6 @@
 package dev.insitu.transport;
 
 import dev.insitu.host.Timers;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.ShardSecret;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.WireException;
@@ -362,7 +361,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
 
   /** Both ends come to the same answer. */
   private boolean sendsBundles() {
-    return !identified().distant && version >= FeatureLevel.V9.linkFormat();
+    return !identified().distant;
   }
 
   /** What was read after a bad message must not be delivered. */

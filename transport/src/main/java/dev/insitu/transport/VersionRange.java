@@ -21,7 +21,7 @@ public record VersionRange(int oldest, int newest) {
   /** Says to the operator why there is no agreement. */
   public String explainMismatch(String format, VersionRange other) {
     return ("one end has versions %d to %d of the %s format, and the other %d to %d."
-            + " Upgrade by one release at a time")
+            + " The older build is more than one release behind. Upgrade by one release at a time, or stop all nodes and start them with the new build")
         .formatted(oldest, newest, format, other.oldest, other.newest);
   }
 

@@ -1,7 +1,6 @@
 package dev.insitu.api.health;
 
 import dev.insitu.api.http.Problem;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
@@ -27,14 +26,6 @@ public final class HealthCollector {
 
   private static final int MOST_WAITING = 256;
   private static final int LONGEST_DETAIL = 600;
-
-  /** The only build that does not name itself. */
-  static final NodeBuild FIRST_BUILD =
-      NodeBuild.newBuilder()
-          .setVersion(FeatureLevel.V8.firstBuild())
-          .setNewestLevel(FeatureLevel.V8.number())
-          .setLevel(FeatureLevel.V8.number())
-          .build();
 
   /** The nodes of one site, or all coordinators. */
   public record Group(String name, String role, List<NodeStatus> nodes) {}
@@ -121,9 +112,6 @@ public final class HealthCollector {
     String node = answer.status().node();
     if (from.equals(node) || isCoordinator(from)) {
       NodeStatus status = shortened(answer.status());
-      if (from.equals(node) && status.build().getVersion().isEmpty()) {
-        status = status.with(FIRST_BUILD);
-      }
       if (answer.asker().equals(self)) {
         if (answer.id() == roundId && asked.contains(node)) {
           answers.put(node, status);

@@ -13,7 +13,7 @@ public record UpgradeCheck(HealthCollector.Report report) {
   /** So many names fit in a message. */
   private static final int MOST_NAMED = 12;
 
-  /** Empty if the node is silent, or if a coordinator of 0.1.0 has passed its answer on. */
+  /** Empty if the node is silent. */
   public static Optional<NodeBuild> buildOf(NodeStatus node) {
     return Optional.of(node.build()).filter(build -> !build.getVersion().isEmpty());
   }
@@ -26,16 +26,12 @@ public record UpgradeCheck(HealthCollector.Report report) {
   public Optional<String> obstacleTo(FeatureLevel level, Set<String> excused) {
     List<String> tooOld = new ArrayList<>();
     List<String> silent = new ArrayList<>();
-    List<String> unknown = new ArrayList<>();
     for (HealthCollector.Group group : report.groups()) {
       for (NodeStatus node : group.nodes()) {
         if (buildOf(node).filter(build -> build.getNewestLevel() < level.number()).isPresent()) {
           tooOld.add(node.node());
-        } else if (node.state() != NodeStatus.State.NO_ANSWER) {
-          if (buildOf(node).isEmpty()) {
-            unknown.add(node.node());
-          }
-        } else if (!excused.contains(node.node())
+        } else if (buildOf(node).isEmpty()
+            && !excused.contains(node.node())
             && !(group.role().equals("site") && excused.contains(group.name()))) {
           silent.add(node.node());
         }
@@ -47,9 +43,6 @@ public record UpgradeCheck(HealthCollector.Report report) {
     }
     if (!silent.isEmpty()) {
       reasons.add("bring back %s, whose build is not known".formatted(list(silent)));
-    }
-    if (reasons.isEmpty() && !unknown.isEmpty()) {
-      reasons.add("upgrade the coordinator through which %s answered".formatted(list(unknown)));
     }
     return reasons.isEmpty() ? Optional.empty() : Optional.of(String.join(", and ", reasons));
   }

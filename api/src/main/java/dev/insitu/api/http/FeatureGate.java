@@ -7,11 +7,23 @@ import dev.insitu.protocol.message.Message;
 public final class FeatureGate {
   private FeatureGate() {}
 
-  /** The feature is named in the plural, such as "lists". */
-  public static void require(Message.Catalog catalog, FeatureLevel needed, String feature) {
+  /**
+   * Refuses any call while the node has no catalog, or one of a level that is about to be raised.
+   */
+  public static void requireReady(Message.Catalog catalog) {
     if (catalog.version() == 0) {
       throw Problem.unavailable("this node has yet to learn the cluster's feature level");
-    } else if (!catalog.level().allows(needed)) {
+    } else if (!catalog.level().allows(FeatureLevel.LOWEST)) {
+      throw Problem.unavailable(
+          "the cluster is going from feature level %d to %d"
+              .formatted(catalog.level().number(), FeatureLevel.LOWEST.number()));
+    }
+  }
+
+  /** The feature is named in the plural, such as "lists". */
+  public static void require(Message.Catalog catalog, FeatureLevel needed, String feature) {
+    requireReady(catalog);
+    if (!catalog.level().allows(needed)) {
       throw Problem.conflict(
               "%s need feature level %d, and the cluster is at %d. Upgrade every node to %s or later, and run 'insitu upgrade'"
                   .formatted(

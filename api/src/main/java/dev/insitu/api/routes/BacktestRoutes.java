@@ -7,7 +7,6 @@ import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
 import dev.insitu.coordinator.backtest.BacktestSpec;
 import dev.insitu.ingest.Json;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Rule;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +55,6 @@ final class BacktestRoutes {
   }
 
   private BacktestsApi.Status start(String id, Request request, long seconds) {
-    coordinator.requireLevel(FeatureLevel.V9, "backtests");
     Rule rule = RuleRoutes.parse(coordinator, request.body());
     coordinator.checkSites(rule);
     long nowMs = coordinator.backtests().nowMs();

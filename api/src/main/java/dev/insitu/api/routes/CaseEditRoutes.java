@@ -61,7 +61,7 @@ final class CaseEditRoutes {
     return coordinator
         .cases()
         .open(OpenCase.newBuilder().setKey(key).setEdit(edit).build(), asked)
-        .thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
+        .thenApply(CaseRoutes::reply);
   }
 
   private CompletableFuture<Reply> edit(Request request) {
@@ -87,7 +87,7 @@ final class CaseEditRoutes {
     return coordinator
         .cases()
         .edit(command.setOverrules(tag.isPresent()).build(), asked)
-        .thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
+        .thenApply(CaseRoutes::reply);
   }
 
   /** The tag of a coordinator that has yet to be upgraded does not count the alerts. */
@@ -112,10 +112,7 @@ final class CaseEditRoutes {
             .setId(CaseRoutes.idOf(request))
             .setEdit(editBy(asked).setList(request.arguments().get(1)))
             .build();
-    return coordinator
-        .cases()
-        .putOnList(note, asked)
-        .thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
+    return coordinator.cases().putOnList(note, asked).thenApply(CaseRoutes::reply);
   }
 
   private static CaseEdit.Builder editBy(ChangeRequest asked) {

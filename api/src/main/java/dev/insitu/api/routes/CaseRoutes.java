@@ -10,7 +10,6 @@ import dev.insitu.api.http.Route;
 import dev.insitu.coordinator.alerts.Spellings;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.ingest.Json;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
@@ -62,11 +61,7 @@ final class CaseRoutes {
             "GET",
             PATH,
             Route.Access.READ,
-            request ->
-                coordinator
-                    .cases()
-                    .find(idOf(request))
-                    .thenApply(one -> reply(one, coordinator.featureLevel()))),
+            request -> coordinator.cases().find(idOf(request)).thenApply(CaseRoutes::reply)),
         new Route("GET", PATH + "/alerts", Route.Access.READ, this::alerts)
             .withQuery("before", "limit"),
         new Route("GET", PATH + "/history", Route.Access.READ, this::history)
@@ -77,12 +72,12 @@ final class CaseRoutes {
     return Request.number("a case's id", request.arguments().get(0));
   }
 
-  static Reply reply(Case one, FeatureLevel level) {
+  static Reply reply(Case one) {
     return new Reply.Whole(
         200,
         "application/json",
-        Json.object(json -> CaseJson.write(json, one, level)),
-        Map.of("ETag", CaseJson.tagOf(one, level)));
+        Json.object(json -> CaseJson.write(json, one)),
+        Map.of("ETag", CaseJson.tagOf(one)));
   }
 
   static CaseStatus statusOf(String word) {
@@ -107,11 +102,7 @@ final class CaseRoutes {
                         CaseCsv.COLUMNS,
                         page.cases().stream().map(this::csvRow),
                         page.next())
-                    : page(
-                        "cases",
-                        page.cases(),
-                        (json, one) -> CaseJson.write(json, one, coordinator.featureLevel()),
-                        page.next()));
+                    : page("cases", page.cases(), CaseJson::write, page.next()));
   }
 
   private CaseSearch searchOf(Request request) {
@@ -144,9 +135,7 @@ final class CaseRoutes {
 
   private String csvRow(Case one) {
     try {
-      return CaseCsv.row(
-          TREES.readTree(
-              Json.object(json -> CaseJson.write(json, one, coordinator.featureLevel()))));
+      return CaseCsv.row(TREES.readTree(Json.object(json -> CaseJson.write(json, one))));
     } catch (IOException impossibleInMemory) {
       throw new UncheckedIOException(impossibleInMemory);
     }

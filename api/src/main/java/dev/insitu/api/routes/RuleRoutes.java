@@ -12,7 +12,6 @@ import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.ingest.Json;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.proto.ChangeSetId;
@@ -174,9 +173,6 @@ final class RuleRoutes {
         .catchUp()
         .thenComposeAsync(
             current -> {
-              if (shadow) {
-                coordinator.requireLevel(FeatureLevel.V9, "shadows");
-              }
               Rule rule = parse(coordinator, text);
               if (!rule.name().equals(name)) {
                 throw Problem.badRequest(
@@ -240,21 +236,10 @@ final class RuleRoutes {
   }
 
   static Rule parse(CoordinatorApi coordinator, byte[] text) {
-    Rule rule =
-        parse(
-            text,
-            statement ->
-                Script.parseRule(
-                    statement, StreamRoutes.known(coordinator), coordinator.listNames()));
-    if (rule.body() instanceof Rule.Judged) {
-      coordinator.requireLevel(
-          FeatureLevel.V10, "SETTLE, arithmetic on aggregates, and comparisons beside a PERMUTE");
-    } else if (Script.needsLevel9(rule)) {
-      coordinator.requireLevel(
-          FeatureLevel.V9,
-          "lists, several streams, compared uncertain steps, windows over a day, FROM NOW, SEVERITY, CASE, COALESCE and LENGTH");
-    }
-    return rule;
+    return parse(
+        text,
+        statement ->
+            Script.parseRule(statement, StreamRoutes.known(coordinator), coordinator.listNames()));
   }
 
   /** Reads one statement, and answers a mistake with its place. */

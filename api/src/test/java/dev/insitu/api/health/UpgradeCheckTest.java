@@ -11,39 +11,31 @@ import org.junit.jupiter.api.Test;
 
 class UpgradeCheckTest {
   private static final NodeBuild NEW =
-      NodeBuild.newBuilder().setVersion("0.2.0").setNewestLevel(9).setLevel(8).build();
+      NodeBuild.newBuilder().setVersion("0.8.0").setNewestLevel(15).setLevel(14).build();
 
   @Test
   void theLevelCanRiseOnceEveryBuildHasIt() {
-    assertThat(check(fresh("c0"), fresh("s0a")).obstacleTo(FeatureLevel.V9, Set.of())).isEmpty();
+    assertThat(check(fresh("c0"), fresh("s0a")).obstacleTo(FeatureLevel.V15, Set.of())).isEmpty();
   }
 
   @Test
   void anOldBuildIsAnObstacleWhoeverVouchesForIt() {
-    assertThat(check(fresh("c0"), old("s0a")).obstacleTo(FeatureLevel.V9, Set.of("s0", "s0a")))
-        .contains("upgrade s0a to 0.2.0 or later");
+    assertThat(check(fresh("c0"), old("s0a")).obstacleTo(FeatureLevel.V15, Set.of("s0", "s0a")))
+        .contains("upgrade s0a to 0.8.0 or later");
   }
 
   @Test
   void aSilentNodeIsAnObstacleUnlessItOrItsSiteIsExcused() {
     UpgradeCheck check = check(fresh("c0"), new NodeStatus("s0a", NodeStatus.State.NO_ANSWER, ""));
 
-    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("c0")).orElseThrow())
+    assertThat(check.obstacleTo(FeatureLevel.V15, Set.of("c0")).orElseThrow())
         .contains("bring back s0a");
-    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("s0a"))).isEmpty();
-    assertThat(check.obstacleTo(FeatureLevel.V9, Set.of("s0"))).isEmpty();
-  }
-
-  @Test
-  void aMemberBehindAnOldCoordinatorIsNotBlamed() {
-    assertThat(check(old("c0"), nameless("s0a")).obstacleTo(FeatureLevel.V9, Set.of()))
-        .contains("upgrade c0 to 0.2.0 or later");
-    assertThat(check(fresh("c0"), nameless("s0a")).obstacleTo(FeatureLevel.V9, Set.of("s0a")))
-        .contains("upgrade the coordinator through which s0a answered");
+    assertThat(check.obstacleTo(FeatureLevel.V15, Set.of("s0a"))).isEmpty();
+    assertThat(check.obstacleTo(FeatureLevel.V15, Set.of("s0"))).isEmpty();
   }
 
   private static NodeStatus old(String node) {
-    return nameless(node).with(HealthCollector.FIRST_BUILD);
+    return nameless(node).with(NEW.toBuilder().setVersion("0.7.0").setNewestLevel(14).build());
   }
 
   private static NodeStatus nameless(String node) {

@@ -11,7 +11,6 @@ import dev.insitu.coordinator.catalog.Rulebook;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.proto.AuditRecord;
@@ -85,7 +84,7 @@ public final class BackupPieces {
     return BackupPiece.newBuilder()
         .setHead(
             BackupHead.newBuilder()
-                .setLevel(rules.catalog().level().max(FeatureLevel.V10).number())
+                .setLevel(rules.catalog().level().number())
                 .setBuild(build)
                 .setTakenMs(takenMs)
                 .addAllStreams(rules.catalog().streams().stream().map(Schema::storedText).toList())

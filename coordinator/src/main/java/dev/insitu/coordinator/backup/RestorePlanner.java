@@ -12,7 +12,6 @@ import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.message.Command;
@@ -186,9 +185,7 @@ public final class RestorePlanner {
                 .setAtMs(own.getVersion().getChangedMs())
                 .setRestores(true);
         count(Outcome.RESTORED);
-        commands.add(
-            ListCommands.edit(
-                logChecksPlans() ? edit.setOnlyOver(found.getVersion().getNumber()) : edit));
+        commands.add(ListCommands.edit(edit.setOnlyOver(found.getVersion().getNumber())));
       }
     }
   }
@@ -215,10 +212,6 @@ public final class RestorePlanner {
     return upload.hasEditedMs() && upload.getEditedMs() == editedMs(saved);
   }
 
-  private boolean logChecksPlans() {
-    return state.catalog().level().allows(FeatureLevel.V12);
-  }
-
   /** Sites give an entry back with its expiry but no reason, in a version that no user has made. */
   private static boolean hasLostReason(ListEntry own, ListEntry saved) {
     return own.getVersion().hasEditedMs()
@@ -235,10 +228,8 @@ public final class RestorePlanner {
     OptionalLong firstSpare = log.vacantRun(left, extent.getNextOffset());
     long moved = 0;
     EventLayouts layouts = new EventLayouts(head, state.catalog().streams());
-    SavedRecords.Builder command = SavedRecords.newBuilder().setShadow(saved.getShadow());
-    if (logChecksPlans()) {
-      command.setTurn(turn);
-    }
+    SavedRecords.Builder command =
+        SavedRecords.newBuilder().setShadow(saved.getShadow()).setTurn(turn);
     int bytes = 0;
     for (SavedRecord record : saved.getRecordsList()) {
       Command.Published published = RecordLog.decode(record);

@@ -5,10 +5,12 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
@@ -74,14 +76,20 @@ public final class CatalogBootstrap {
 
   /**
    * Votes for this node's rules file, until the log has that vote or has been founded. From then
-   * on, it tells the log under which authority this node signs.
+   * on, it raises a level that is too low for this build, and tells the log under which authority
+   * this node signs.
    */
   public void poll(long nowMs) {
     if (vote != null && !vote.isDone()) {
       return;
     }
     if (alertLog.isFounded()) {
-      if (alertLog.authorityOf(node) != signer.authority()) {
+      if (!alertLog.catalog().level().allows(FeatureLevel.LOWEST)) {
+        RaiseLevel.Builder raise = RaiseLevel.newBuilder().setLevel(FeatureLevel.LOWEST.number());
+        vote =
+            proposer.propose(
+                new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(raise).build()));
+      } else if (alertLog.authorityOf(node) != signer.authority()) {
         vote = proposer.propose(new Command.Signer(node, signer.authority()));
       }
       return;

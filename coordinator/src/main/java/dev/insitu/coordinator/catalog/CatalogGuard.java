@@ -21,8 +21,8 @@ final class CatalogGuard implements ChangeGuard {
   @Override
   public Optional<ChangeOutcome> obstacleTo(Command command) {
     if (!catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)) {
-      // It is then asked off the log's thread, where the rulebook can't be read. The commands
-      // check the same conditions when they are applied.
+      // Such a change was asked just before the level fell with a loss. Its commands check the same
+      // conditions when they are applied.
       return Optional.empty();
     } else if (command instanceof Command.PutStream put) {
       return catalog.rulebook().canTake(put.stream())

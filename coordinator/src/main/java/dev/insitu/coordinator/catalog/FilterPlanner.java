@@ -15,7 +15,6 @@ import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
@@ -165,7 +164,7 @@ public final class FilterPlanner {
             WeightLevel.weight(survey.get(filter)) / Statement.Survey.EVENTS / bySite.size();
       }
     }
-    FilterChoice best = choose(rule, weights, alertLog.catalog().level());
+    FilterChoice best = choose(rule, weights);
     Map<String, List<ColumnRange>> ranges = rule.spec().ranges();
     if (best.inUse() != FilterChoice.of(rule.spec().filter()).inUse()) {
       ranges = Map.of();
@@ -179,7 +178,7 @@ public final class FilterPlanner {
   }
 
   /** What the rule is to weigh by, given the mean event's weight under each of its candidates. */
-  static FilterChoice choose(LaneRule rule, double[] weights, FeatureLevel level) {
+  static FilterChoice choose(LaneRule rule, double[] weights) {
     List<Filter> filters = rule.candidates();
     IntPredicate countsSites = it -> filters.get(it).mostAtOneSite() < Double.POSITIVE_INFINITY;
     IntToDoubleFunction cost =
@@ -195,12 +194,7 @@ public final class FilterPlanner {
         costNow > HEAVY && cost.applyAsDouble(lightest) < WORTHWHILE * costNow
             ? lightest
             : now.inUse();
-    IntPredicate isUseless =
-        it ->
-            level.allows(FeatureLevel.V10)
-                && it != next
-                && !countsSites.test(it)
-                && weights[it] > COMMON;
+    IntPredicate isUseless = it -> it != next && !countsSites.test(it) && weights[it] > COMMON;
     return next != now.inUse()
             || IntStream.range(0, weights.length).filter(now::counts).anyMatch(isUseless)
         ? FilterChoice.among(weights.length, next, isUseless)

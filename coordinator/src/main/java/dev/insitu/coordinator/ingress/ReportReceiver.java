@@ -17,7 +17,6 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Topology;
@@ -104,11 +103,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   @Override
   public long creditWindow(int owners) {
-    return hasCredits() ? dispatcher.quota().creditWindow(owners) : Credits.UNLIMITED;
-  }
-
-  private boolean hasCredits() {
-    return alertLog.catalog().level().allows(FeatureLevel.V9);
+    return dispatcher.quota().creditWindow(owners);
   }
 
   @Override
@@ -193,7 +188,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
                     && !dispatcher.unread().isBehind(stream.site)
                     && !holdsUpShards(stream));
     for (Map.Entry<SiteStream, Long> told : withoutRoom.entrySet()) {
-      if (Math.abs(nowMs - told.getValue()) >= Message.OutOfCredit.EVERY_MS && hasCredits()) {
+      if (Math.abs(nowMs - told.getValue()) >= Message.OutOfCredit.EVERY_MS) {
         told.setValue(nowMs);
         toGateway.accept(told.getKey().site, new Message.OutOfCredit());
       }

@@ -38,9 +38,9 @@ public final class SiteStream {
   public final ScanCursor suspects = new ScanCursor(this, Scan.Scope.SUSPECTS, Map.of());
   public final ScanCursor replay = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
-  // The two passes of a snapshot. Before V9 the second is the only one, and brings all.
+  // The two passes of a snapshot.
   public final ScanCursor nearKeys = new ScanCursor(this, Scan.Scope.NEAR, Map.of());
-  public final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.SNAPSHOT, Map.of());
+  public final ScanCursor snapshot = new ScanCursor(this, Scan.Scope.CLAIMS, Map.of());
 
   /** No page of the near keys shows the site as it was before this beat. */
   public long nearKeysBeat = Long.MAX_VALUE;
@@ -100,7 +100,7 @@ public final class SiteStream {
 
   /** The shards whose near keys it has yet to restate. */
   public long lackingNearKeys() {
-    return snapshot.scope() == Scan.Scope.SNAPSHOT ? snapshot.shards() : nearKeys.shards();
+    return nearKeys.shards();
   }
 
   /** The shards of which it has yet to restate some keys. */

@@ -1,7 +1,6 @@
 package dev.insitu.coordinator.list;
 
 import com.google.protobuf.ByteString;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.proto.ListEdits;
@@ -236,7 +235,7 @@ final class ListTransfer {
 
   private void add(ListEntry edit, ChangeWriter changes, ListEdits.Builder edits) {
     changes.add(new Change(edit.getTextBytes().toByteArray(), edit.getPresent()));
-    if (edit.hasExpiresMs() && lists.level().allows(FeatureLevel.V12)) {
+    if (edit.hasExpiresMs()) {
       edits.putExpiries(edit.getText(), edit.getExpiresMs());
     }
   }

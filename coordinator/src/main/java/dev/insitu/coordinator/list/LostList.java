@@ -3,7 +3,6 @@ package dev.insitu.coordinator.list;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
@@ -29,9 +28,6 @@ public record LostList(
   /** The latest such version. */
   public static Optional<LostList> find(AlertLogStateMachine state, String list) {
     ListHandler lists = state.lists();
-    if (!lists.level().allows(FeatureLevel.V12)) {
-      return Optional.empty();
-    }
     ListRows rows = lists.rows(list);
     ListHead head = rows.head();
     return lists.holdersOfLostChanges(head).stream()

@@ -146,11 +146,6 @@ public final class ScanCursor {
     beginNextPass();
   }
 
-  /** An unfinished scan keeps the scope that it has. */
-  void setScope(Scan.Scope wanted) {
-    scope = isDone() ? wanted : scope;
-  }
-
   /** The shards that are furthest behind go first, and no others are made to reach back so far. */
   private void beginNextPass() {
     if (isDone() && !queued.isEmpty()) {

@@ -23,6 +23,7 @@ import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +50,13 @@ import java.util.stream.Stream;
  */
 public final class Format8Rows {
   private static final int PERIOD_BITS = 20;
+
+  /** Builds from 0.2.0 to 0.7.0 spelled out a block's items in the keys of marks that have this. */
+  private static final Relevance WRAPPED = new Relevance(1, 0);
+
+  /** With this gap they wrote the same once more, for owners that ran 0.1.0. */
+  private static final int COPY_GAP_MS = 997;
+
   private static final byte[] PERIODS_ROW = Rows.of("periods of marks");
   private static final byte[] GAPS_ROW = Rows.of("gaps of marks");
   private static final String KNOWN_SITE = "known site/";
@@ -112,10 +120,26 @@ public final class Format8Rows {
             Block block = decode(row, value);
             if (block.marks().stream()
                 .anyMatch(it -> it.meets(wanted.firstMs(), wanted.lastMs()))) {
-              action.accept(WrappedMarks.unwrap(row, block, overlaps));
+              action.accept(unwrap(row, block));
             }
           });
     }
+  }
+
+  /**
+   * The marks of one row, as this build reads them. Those of a rule whose own window is as short as
+   * a copy's gap may be from any build, so they count as 0.1.0's, which holds more.
+   */
+  SentLog.Row unwrap(byte[] row, Block stored) {
+    Mark first = stored.marks().get(0);
+    if (first.relevance().equals(WRAPPED)) {
+      Block item = (Block) CommandCodec.decode(Base64.getDecoder().decode(first.key())).get(0);
+      return new SentLog.Row(
+          row, new Block(stored.beat(), false, item.events(), item.marks()), false);
+    }
+    boolean isCopy =
+        first.relevance().gapMs() == COPY_GAP_MS && !overlaps.isOfHeldRule(first.relevance());
+    return new SentLog.Row(row, isCopy ? Block.EMPTY : stored, !isCopy);
   }
 
   void forEachKnown(int lane, String key, Consumer<Command.Known> action) {
@@ -214,8 +238,7 @@ public final class Format8Rows {
     batch.put(MARKS, row, value.toByteArray());
     for (Mark mark : more.marks()) {
       for (Period period : Period.meeting(Period.SHORT_BITS, mark.firstMs(), mark.lastMs())) {
-        onWritten.accept(
-            new SentLog.Shelf(period, mark.site()), WrappedMarks.unwrap(row, more, overlaps));
+        onWritten.accept(new SentLog.Shelf(period, mark.site()), unwrap(row, more));
       }
     }
   }
@@ -289,7 +312,7 @@ public final class Format8Rows {
     }
   }
 
-  boolean isInForce() {
+  private boolean isInForce() {
     return !catalog.ruleSet().catalog().level().allows(FeatureLevel.V9);
   }
 

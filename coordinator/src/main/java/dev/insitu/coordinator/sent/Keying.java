@@ -115,7 +115,7 @@ final class Keying {
             .anyMatch(mark -> isOfAnyKey(mark) || wanted.equals(keyOf(mark)));
   }
 
-  /** It holds all of the site's windows that meet the span, and needs feature level 13. */
+  /** It holds all of the site's windows that meet the span. */
   static Mark markOfAnyKey(String site, Span span) {
     return new Mark(OF_ANY_KEY, "", site, span.firstMs(), span.lastMs());
   }

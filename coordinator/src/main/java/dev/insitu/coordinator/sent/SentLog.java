@@ -11,7 +11,6 @@ import dev.insitu.coordinator.log.KeyValueStore.Batch;
 import dev.insitu.coordinator.log.Rows;
 import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -117,11 +116,9 @@ public final class SentLog implements StateHandler {
     return pushedSlots;
   }
 
-  /** The number under which an event is logged. Blocks have none before feature level 12. */
-  long loggedSeq(long seq) {
-    return seq >= 0 && catalog.ruleSet().catalog().level().allows(FeatureLevel.V12)
-        ? seq
-        : Statement.Push.NO_SEQ;
+  /** The number under which an event is logged. */
+  static long loggedSeq(long seq) {
+    return seq >= 0 ? seq : Statement.Push.NO_SEQ;
   }
 
   public Format8Rows format8() {
@@ -184,7 +181,7 @@ public final class SentLog implements StateHandler {
     }
     return row[0] == PREFIX[0]
         ? decode(value)
-        : WrappedMarks.unwrap(row, Format8Rows.decode(row, value), overlaps).block;
+        : format8.unwrap(row, Format8Rows.decode(row, value)).block;
   }
 
   /** Returns whether the visitor went on through all rows after a position. */

@@ -22,11 +22,8 @@ import dev.insitu.protocol.message.SentCommands.SentEvent;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
-import dev.insitu.rules.WorkBudget;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -54,7 +51,6 @@ public final class SentRecorder {
 
   private final int shard;
   private final ShardEnvironment environment;
-  private final Collection<LaneState> lanes;
   private final Set<String> laggards;
 
   /** The sites that have yet to finish their first replay. */
@@ -68,14 +64,9 @@ public final class SentRecorder {
 
   private boolean isReplaying = true;
 
-  public SentRecorder(
-      int shard,
-      ShardEnvironment environment,
-      Collection<LaneState> lanes,
-      Command.Checkpoint start) {
+  public SentRecorder(int shard, ShardEnvironment environment, Command.Checkpoint start) {
     this.shard = shard;
     this.environment = environment;
-    this.lanes = lanes;
     this.laggards = start.laggards().keySet();
     this.unreplayed = new HashSet<>(environment.sites().all());
     this.reportedFromBeats = new long[environment.sites().seats()];
@@ -204,7 +195,7 @@ public final class SentRecorder {
     Event event = pushed.event();
     if (mayCount(event.time(), lane)) {
       Projection known = lane.lane().trusted(event, pushed.columns(), lane.context().nowMs());
-      long seq = environment.alertLog().sent().loggedSeq(pushed.seq());
+      long seq = SentLog.loggedSeq(pushed.seq());
       SentEvent sent = lane.unheardEvents().keying.sent(event, known).withSeq(seq);
       List<SentEvent> events = part.events();
       int last = events.size() - 1;
@@ -252,36 +243,10 @@ public final class SentRecorder {
 
   private void handOn(LaneState lane, String key, SiteId site, Block part, long sinceBeat) {
     if (part.size() > 0) {
-      List<Mark> copies =
-          environment.alertLog().sent().format8().isInForce() ? asMarks(part) : null;
       environment
           .proposer()
           .outbox()
-          .add(
-              new Outbox.Part(
-                  shard, key, lane.unheardEvents().keying, site, part, sinceBeat, copies));
+          .add(new Outbox.Part(shard, key, lane.unheardEvents().keying, site, part, sinceBeat));
     }
-  }
-
-  private List<Mark> asMarks(Block part) {
-    Map<Lane, Keying> keyings = new LinkedHashMap<>();
-    lanes.forEach(lane -> keyings.put(lane.lane(), lane.unheardEvents().keying));
-    return asMarks(part, keyings, WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE));
-  }
-
-  /** An owner of 0.1.0 reads only marks, so each event is tested for every rule. */
-  static List<Mark> asMarks(Block part, Map<Lane, Keying> keyings, WorkBudget work) {
-    List<Mark> marks = new ArrayList<>(part.marks());
-    for (Map.Entry<Lane, Keying> lane : keyings.entrySet()) {
-      Keying keying = lane.getValue();
-      for (SentEvent sent : part.events()) {
-        String key = keying.keyOf(sent);
-        if (key != null) {
-          KeyTrace.addMarks(keying.asRow(sent), key, lane.getKey(), work, marks);
-        }
-      }
-    }
-    marks.replaceAll(WrappedMarks::copyOf);
-    return marks;
   }
 }

@@ -9,7 +9,6 @@ import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Block;
@@ -88,8 +87,6 @@ public final class UnreadEvents {
       long nowMs) {
     Map<Lane, Keying> keyings = new LinkedHashMap<>();
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
-    // That level has no credits, so nothing limits what an honest site sends.
-    boolean isOfLevel8 = environment.alertLog().sent().format8().isInForce();
     Backlog backlog = backlogs.computeIfAbsent(site, unused -> new Backlog());
     for (Statement statement : statements) {
       if (statement instanceof Statement.OfKey own && timeOf(own) != Statement.Raise.NO_VIOLATION) {
@@ -97,7 +94,7 @@ public final class UnreadEvents {
           lanes.forEach(lane -> keyings.put(lane, new Keying(lane.stream(), lane.key())));
         }
         Outbox.Part part =
-            backlog.bytes <= mostBytes || isOfLevel8
+            backlog.bytes <= mostBytes
                 ? partOf(site, own, laneOf.apply(own.lane()), keyings, work, nowMs)
                 : partOfAnyKey(site, timeOf(own), backlog, keyings, nowMs);
         if (part != null) {
@@ -121,9 +118,7 @@ public final class UnreadEvents {
     }
     Lane longest =
         keyings.keySet().stream().max(Comparator.comparingLong(Lane::withinMs)).orElse(null);
-    if (longest == null
-        || !SentRecorder.mayCount(timeMs, longest, nowMs)
-        || !environment.alertLog().catalog().level().allows(FeatureLevel.V13)) {
+    if (longest == null || !SentRecorder.mayCount(timeMs, longest, nowMs)) {
       return null;
     }
     long farMs = 2 * timeMs - nowMs;
@@ -134,8 +129,7 @@ public final class UnreadEvents {
     Mark mark = Keying.markOfAnyKey(site.name(), backlog.marked);
     block.marks().add(mark);
     Keying keying = Objects.requireNonNull(keyings.get(longest));
-    return new Outbox.Part(
-        Shards.of(mark.key()), mark.key(), keying, site, block, OpenKey.NO_BEAT, null);
+    return new Outbox.Part(Shards.of(mark.key()), mark.key(), keying, site, block, OpenKey.NO_BEAT);
   }
 
   /** Without its lane, an event is marked in each lane that it fits, or else by its key in all. */
@@ -174,7 +168,7 @@ public final class UnreadEvents {
       } else if (known != null) {
         Event event = lane.restore(site.name(), push.key(), push);
         SentEvent sent = keying.sent(event, lane.trusted(event, push.columns(), nowMs));
-        block.events().add(sent.withSeq(environment.alertLog().sent().loggedSeq(push.seq())));
+        block.events().add(sent.withSeq(SentLog.loggedSeq(push.seq())));
       } else {
         addMarks(site, push, lane, keying, work, block.marks());
       }
@@ -182,12 +176,8 @@ public final class UnreadEvents {
     if (keying == null || block.size() == 0) {
       return null;
     }
-    List<Mark> copies =
-        environment.alertLog().sent().format8().isInForce()
-            ? SentRecorder.asMarks(block, keyings, work)
-            : null;
     String key = statement.key();
-    return new Outbox.Part(Shards.of(key), key, keying, site, block, OpenKey.NO_BEAT, copies);
+    return new Outbox.Part(Shards.of(key), key, keying, site, block, OpenKey.NO_BEAT);
   }
 
   /** A push lacks the column of its own key. If it has this lane's, it came under another. */

@@ -11,7 +11,6 @@ import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
@@ -65,12 +64,10 @@ public record ShardEnvironment(
         removedSitesOf(
             rule, alert.endMs(), summary == null ? Time.MIN_TIME : summary.countsFromMs()));
     counted.forEach(site -> unheard.remove(site.name()));
-    boolean isOfLevel9 = alertLog.catalog().level().allows(FeatureLevel.V9);
-    Command.Alert allowed = isOfLevel9 ? alert : alert.withSummary(null);
     return proposer.propose(
-        Evidence.trimmed(allowed, rule).withUnheard(unheard).withSeats(sites.seats()),
+        Evidence.trimmed(alert, rule).withUnheard(unheard).withSeats(sites.seats()),
         proposer.outbox().shownBy(alert, rule),
-        isOfLevel9 && !alert.unheard().isEmpty() ? readPosition : AlertProposer.UNFENCED);
+        alert.unheard().isEmpty() ? AlertProposer.UNFENCED : readPosition);
   }
 
   /**

@@ -106,7 +106,7 @@ final class ShardProcessor {
     this.coverage = new KeyCoverage(environment.output());
     this.rescans = new Rescans(lanes, new LookupHints(id, environment, coverage));
     this.progress = new ShardProgress(id, environment, lanes.values(), start);
-    this.recorder = new SentRecorder(id, environment, lanes.values(), start);
+    this.recorder = new SentRecorder(id, environment, start);
     this.revisions = Revisions.ofShard(id, lanes.values(), environment, mailbox);
     this.absentScan = new AbsentKeyScan(id, lanes.values(), environment.alertLog().sent(), start);
     this.owedReplay = new OwedReplay(lanes.values(), progress, absentScan);

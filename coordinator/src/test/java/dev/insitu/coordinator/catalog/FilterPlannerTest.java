@@ -19,26 +19,22 @@ class FilterPlannerTest {
       Map.of("s0", range(0, 16), "s1", range(100, 116));
 
   @Test
-  void aCommonStepIsLeftOutOnlyFromLevel10() {
+  void aCommonStepIsLeftOut() {
     LaneRule rule = LaneRule.alone(rule("PATTERN (a b) DEFINE a AS x > 0, b AS x > 900"));
     double[] weights = {0.9, 0.001};
 
-    assertThat(FilterPlanner.choose(rule, weights, FeatureLevel.V9).number()).isEqualTo(1);
-    assertThat(FilterPlanner.choose(rule, weights, FeatureLevel.V10))
-        .isEqualTo(new FilterChoice(1, 0b1));
+    assertThat(FilterPlanner.choose(rule, weights)).isEqualTo(new FilterChoice(1, 0b1));
   }
 
   @Test
   void aCountOfSitesIsPreferredToASmallCountOfAllEvents() {
     LaneRule rule = LaneRule.alone(rule("HAVING COUNT(*) >= 6 AND COUNT(DISTINCT site) >= 3"));
 
-    assertThat(
-            FilterPlanner.choose(rule, new double[] {1.0 / 6, 1.0 / 3}, FeatureLevel.V10).inUse())
-        .isEqualTo(1);
-    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 0.006}, FeatureLevel.V10).inUse())
+    assertThat(FilterPlanner.choose(rule, new double[] {1.0 / 6, 1.0 / 3}).inUse()).isEqualTo(1);
+    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 0.006}).inUse())
         .as("however few of all events pass its WHERE")
         .isEqualTo(1);
-    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 1.0 / 3}, FeatureLevel.V10).number())
+    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 1.0 / 3}).number())
         .as("but not to a large count")
         .isZero();
   }

@@ -35,12 +35,10 @@ class SeverityTest {
   }
 
   @Test
-  void itIsOneOfFourWordsNeedsLevel9AndTakesNoNameAway() {
+  void itIsOneOfFourWordsAndTakesNoNameAway() {
     List<Schema> streams = TestLog.SCRIPT.streams();
     assertThatThrownBy(() -> Script.parseRule(RULE.replace(";", " SEVERITY urgent;"), streams))
         .hasMessageContaining("there is no severity urgent");
-    assertThat(Script.needsLevel9(Script.parseRule(RULE.replace(";", " SEVERITY LOW;"), streams)))
-        .isTrue();
     Script named =
         Script.parse(
             "CREATE STREAM high (severity INT); CREATE RULE severity ON high PARTITION BY severity WITHIN 1 SECOND PATTERN (low) DEFINE low AS 1 < severity");

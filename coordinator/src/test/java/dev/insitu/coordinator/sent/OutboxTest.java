@@ -107,7 +107,7 @@ class OutboxTest {
   @Test
   void marksStandInForAFloodBesideItsAlertAndItsEventsFollow() {
     Block flood = SentLogTest.block("s0", "+1", LongStream.range(0, 10_000).toArray());
-    outbox.add(new Outbox.Part(Shards.of("+1"), "+1", KEYING, new SiteId(0, "s0"), flood, 3, null));
+    outbox.add(new Outbox.Part(Shards.of("+1"), "+1", KEYING, new SiteId(0, "s0"), flood, 3));
     Command.Alert alert = alert("each", "+1", 9_999);
     proposer.propose(alert, outbox.shownBy(alert, RULE), AlertProposer.UNFENCED);
     proposer.poll();
@@ -123,8 +123,7 @@ class OutboxTest {
 
   @Test
   void anEventOfAnotherKeyGoesWithTheAlertThatLeavesItsSiteOut() {
-    outbox.add(
-        new Outbox.Part(Shards.of("+2"), "+2", KEYING, new SiteId(0, "s0"), sent("+1"), 3, null));
+    outbox.add(new Outbox.Part(Shards.of("+2"), "+2", KEYING, new SiteId(0, "s0"), sent("+1"), 3));
     Command.Alert passing = alert("each", "+1", 5, "s0");
     proposer.propose(passing, outbox.shownBy(passing, RULE), 7);
     proposer.poll();
@@ -132,8 +131,7 @@ class OutboxTest {
   }
 
   private void add(String key) {
-    outbox.add(
-        new Outbox.Part(Shards.of(key), key, KEYING, new SiteId(0, "s0"), sent(key), 3, null));
+    outbox.add(new Outbox.Part(Shards.of(key), key, KEYING, new SiteId(0, "s0"), sent(key), 3));
   }
 
   private Append last() {

@@ -53,7 +53,7 @@ class PreparingMemberTest implements Workers {
       new AlertProposer(
           entry -> {
             proposed.addAll(CommandCodec.decode(entry));
-            proposed.removeIf(Command.Sent.class::isInstance);
+            proposed.removeIf(Command.Block.class::isInstance);
             return new CompletableFuture<>();
           });
   private final Shard shard =

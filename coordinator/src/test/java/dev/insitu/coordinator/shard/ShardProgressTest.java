@@ -204,7 +204,7 @@ class ShardProgressTest {
     return new LaneState(
         dispatcher.contexts(0).get(0),
         environment,
-        new SentRecorder(0, environment, List.of(), RECEIVED),
+        new SentRecorder(0, environment, RECEIVED),
         new UnheardEvents(0, dispatcher.contexts(0).get(0).lane(), environment),
         new KeyCoverage(output::add));
   }

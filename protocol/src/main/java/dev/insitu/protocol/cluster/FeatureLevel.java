@@ -20,7 +20,11 @@ public enum FeatureLevel {
   V14(14, 22, "0.7.0"),
   V15(15, 23, "0.8.0");
 
+  /** The oldest level whose data this build opens. */
   public static final FeatureLevel OLDEST = V8;
+
+  /** The last release's level, below which this build does not work. */
+  public static final FeatureLevel LOWEST = V14;
 
   /** The highest level of this build, at which a new cluster starts. */
   public static final FeatureLevel NEWEST = V15;

@@ -9,10 +9,7 @@ import dev.insitu.protocol.codec.link.LinkDecoder;
 import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.codec.link.RecordObserver;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.protocol.message.NodeStatus;
 import dev.insitu.protocol.proto.CatalogExtras;
-import dev.insitu.protocol.proto.MessageBody;
-import dev.insitu.protocol.proto.NodeBuild;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -24,15 +21,14 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A connection speaks the format that its two ends have agreed on. */
 class LinkFormatsTest {
   private static final int BEAT_MS = 500;
-  private static final int OF_RELEASE = FeatureLevel.V8.linkFormat();
+  private static final int OF_RELEASE = LinkEncoder.OLDEST_VERSION;
   private static final Message.Catalog RAISED =
       Message.Catalog.NONE.with(
-          CatalogExtras.newBuilder().setLevel(FeatureLevel.V9.number()).build());
-  private static final Message ENVELOPE = new Message.Envelope(MessageBody.getDefaultInstance());
+          CatalogExtras.newBuilder().setLevel(FeatureLevel.NEWEST.number()).build());
 
   /** Each file has what its format's build made of {@link Samples} and {@link SiteTraffic}. */
   @ParameterizedTest
-  @ValueSource(ints = {16, 17, 18, 19, 20, 21})
+  @ValueSource(ints = 22)
   void anEarlierFormatIsReadAndWrittenAsItsBuildDoes(int format) throws IOException {
     ByteReader file =
         new ByteReader(Files.readAllBytes(Path.of("src/test/golden/links-" + format + ".bin")));
@@ -49,35 +45,8 @@ class LinkFormatsTest {
   }
 
   @Test
-  void aNewFieldCrossesOnlyALinkThatHasIt() {
-    NodeStatus plain = new NodeStatus("c0", NodeStatus.State.READY, "");
-    Message answer =
-        new Message.HealthAnswer(
-            1, "c1", plain.with(NodeBuild.newBuilder().setVersion("7").build()));
-
-    assertThat(carry(LinkEncoder.VERSION, answer)).isEqualTo(answer);
-    assertThat(carry(OF_RELEASE, answer)).isEqualTo(new Message.HealthAnswer(1, "c1", plain));
-  }
-
-  @Test
-  void anOldLinkSetsNoLimitOnCredit() {
-    Message grant = new Message.Subscribe(Message.Subscribe.Action.KEEP, 1, 2, 3, 4);
-
-    assertThat(carry(LinkEncoder.VERSION, grant)).isEqualTo(grant);
-    assertThat(carry(OF_RELEASE, grant))
-        .isEqualTo(new Message.Subscribe(Message.Subscribe.Action.KEEP, 1, 2, 3));
-  }
-
-  @Test
   void whatAnOldNodeWouldMisreadIsNeverEncodedForIt() {
-    Message scan = new Message.Scan(1, Message.Scan.Scope.NEAR, 1, 0, 0, 0, 9, List.of());
-    for (Message message :
-        List.of(
-            RAISED,
-            ENVELOPE,
-            scan,
-            new Message.OutOfCredit(),
-            new Message.Relay("c0", "s0a", RAISED))) {
+    for (Message message : List.of(RAISED, new Message.Relay("c0", "s0a", RAISED))) {
       assertThat(carry(LinkEncoder.VERSION, message)).isEqualTo(message);
       assertThat(LinkEncoder.formatFor(message)).isGreaterThan(OF_RELEASE);
       assertThatThrownBy(() -> encoder(OF_RELEASE).encode(message))

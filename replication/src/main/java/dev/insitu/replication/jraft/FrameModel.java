@@ -1,6 +1,5 @@
 package dev.insitu.replication.jraft;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -44,7 +43,6 @@ final class FrameModel {
 
   private final Coder coder;
   private final KindBytes meter;
-  private final boolean isFormat19;
   private final NumberModel numbers;
   private final NumberModel shortBytes;
   private final FlagModel flags;
@@ -69,7 +67,6 @@ final class FrameModel {
       Map<Integer, byte[]> forwardedOtherWay) {
     this.coder = coder;
     this.meter = meter;
-    this.isFormat19 = coder.format() >= FeatureLevel.V11.linkFormat();
     this.forwardedSameWay = forwardedSameWay;
     this.forwardedOtherWay = forwardedOtherWay;
     this.numbers = new NumberModel(coder, Field.values().length);
@@ -87,7 +84,6 @@ final class FrameModel {
       return new Frame(type, lastAnswered, bytes(given.body()));
     }
     if (type == Call.APPEND_ENTRIES.ordinal()
-        && isFormat19
         && flag(Flag.NOTICE, given.number() == Frame.UNANSWERED)) {
       return new Frame(type, Frame.UNANSWERED, append(given.body()));
     }
@@ -113,7 +109,7 @@ final class FrameModel {
       return appends.code(usual.orElse(AppendModel.BLANK)).toBytes();
     }
     parts = parts.filter(it -> Arrays.equals(it.toBytes(), given));
-    return isFormat19 && flag(Flag.MODELLED_ENTRIES, parts.isPresent())
+    return flag(Flag.MODELLED_ENTRIES, parts.isPresent())
         ? appends.code(parts.orElse(AppendModel.Parts.BLANK))
         : bytes(given);
   }

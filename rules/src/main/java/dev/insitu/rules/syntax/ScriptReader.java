@@ -7,16 +7,13 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.syntax.grammar.RulesParser;
-import dev.insitu.rules.syntax.grammar.RulesParser.ChoiceContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ColumnContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateListContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateStreamContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
-import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ScriptContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -24,7 +21,6 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Set;
-import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
 /** Turns text into streams and checked rules. */
@@ -87,25 +83,6 @@ public final class ScriptReader {
       columns.add(position, ListTestReader.column(test, new Scope(before, null)));
     }
     return new Schema(declared.name(), List.copyOf(columns));
-  }
-
-  public static boolean needsLevel9(String rule) {
-    return Trees.getDescendants(parser(rule).singleRule()).stream()
-        .anyMatch(
-            part ->
-                (part instanceof TestContext test && test.LIST() != null)
-                    || part instanceof ChoiceContext
-                    || (part instanceof CreateRuleContext whole && whole.severity != null)
-                    || (part instanceof CreateRuleContext whole && needsLevel9(whole))
-                    || (part instanceof PrimaryContext term
-                        && List.of("COALESCE", "LENGTH")
-                            .contains(ExpressionReader.function(term))));
-  }
-
-  private static boolean needsLevel9(CreateRuleContext rule) {
-    return !rule.joined.isEmpty()
-        || rule.FROM() != null
-        || Literals.milliseconds(rule.within) > Duration.ofDays(1).toMillis();
   }
 
   public static boolean isListName(String name) {

@@ -13,7 +13,6 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.NodeConfig;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -225,10 +224,8 @@ public final class AlertLogService {
   }
 
   private void writeColumns() {
-    if (state.catalog().level().allows(FeatureLevel.V9)) {
-      state.records().writeNextColumns();
-      shadowRecords().writeNextColumns();
-    }
+    state.records().writeNextColumns();
+    shadowRecords().writeNextColumns();
   }
 
   private void watchLeader(ReplicatedLog log) {

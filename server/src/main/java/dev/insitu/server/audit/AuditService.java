@@ -8,7 +8,6 @@ import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.SideThreads;
 import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.AuditRecord;
@@ -43,14 +42,8 @@ public final class AuditService implements AuditApi {
     this.state = state;
   }
 
-  /**
-   * Commands with their record, for one entry. Logging it again leaves no second record. Below
-   * level 10 there is none.
-   */
+  /** Commands with their record, for one entry. Logging it again leaves no second record. */
   public List<Command> recorded(List<Command> change, Act act) {
-    if (!state.catalog().level().allows(FeatureLevel.V10)) {
-      return change;
-    }
     List<Command> entry = new ArrayList<>(change);
     entry.add(new Command.Envelope(CommandBody.newBuilder().setAudit(recordOf(act)).build()));
     return entry;
@@ -71,9 +64,7 @@ public final class AuditService implements AuditApi {
 
   @Override
   public CompletableFuture<?> note(Act act) {
-    return state.catalog().level().allows(FeatureLevel.V10)
-        ? append(recorded(List.of(), act))
-        : completedFuture(true);
+    return append(recorded(List.of(), act));
   }
 
   /**
@@ -90,7 +81,6 @@ public final class AuditService implements AuditApi {
     }
     Optional.ofNullable(undated.poll())
         .map(act -> recorded(List.of(), act))
-        .filter(entry -> !entry.isEmpty())
         .ifPresent(unconfirmed::add);
     List<Command> entry = unconfirmed.peek();
     if (entry != null) {
@@ -110,7 +100,7 @@ public final class AuditService implements AuditApi {
         .askUpToDate(state::catalog)
         .thenApplyAsync(
             catalog -> {
-              FeatureGate.require(catalog, FeatureLevel.V10, "audit records");
+              FeatureGate.requireReady(catalog);
               return state.audit().search(search);
             },
             searcher);

@@ -65,7 +65,7 @@ public final class BackupService implements BackupsApi {
 
   @Override
   public CompletableFuture<Supplier<CompletableFuture<byte[]>>> backUp(Caller by) {
-    return whenReady(FeatureLevel.OLDEST, "backups")
+    return whenReady()
         .thenRun(this::requireWholeLists)
         .thenCompose(ready -> audit.note(new Act(by, Act.Kind.CLUSTER, "", "backup", "")))
         // The leader can confirm that record before this node has applied it.
@@ -88,7 +88,7 @@ public final class BackupService implements BackupsApi {
   @Override
   public CompletableFuture<Map<RestorePlanner.Outcome, Long>> restore(
       BackupHead head, BackupPiece piece, Caller by) {
-    return whenReady(FeatureLevel.V10, "restores")
+    return whenReady()
         .thenApplyAsync(
             nowMs -> {
               RestorePlanner planner = plan(head, piece, nowMs);
@@ -128,7 +128,7 @@ public final class BackupService implements BackupsApi {
 
   @Override
   public CompletableFuture<RestorePlanner.Compared> compare(BackupHead head, ListComparison list) {
-    return whenReady(FeatureLevel.V10, "restores")
+    return whenReady()
         .thenApplyAsync(
             nowMs -> new RestorePlanner(log.state(), head).compare(list, nowMs), restorer);
   }
@@ -137,12 +137,12 @@ public final class BackupService implements BackupsApi {
    * Gives the time, once this node knows all that was confirmed. Until a site is heard, an emptied
    * log has only the rules of its files, and does not know what it has lost.
    */
-  private CompletableFuture<Long> whenReady(FeatureLevel level, String feature) {
+  private CompletableFuture<Long> whenReady() {
     return runtime
         .askUpToDate(log.state()::catalog)
         .thenApply(
             catalog -> {
-              FeatureGate.require(catalog, level, feature);
+              FeatureGate.requireReady(catalog);
               if (!runtime.clock().isSet()) {
                 throw Problem.unavailable("this node does not know the time yet");
               } else if (log.state().lastHeardMs() == Time.MIN_TIME) {

@@ -14,7 +14,6 @@ import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -219,13 +218,6 @@ public final class CaseService implements CasesApi {
   private Command commandOf(EditCase edit, Caller by) {
     EditCase.Builder dated =
         edit.toBuilder().setEdit(dated(edit.getEdit())).setAudit(audit.recordOf(actOf(edit, by)));
-    if (!state.catalog().level().allows(FeatureLevel.V12)) {
-      // An older coordinator would apply the command without this test.
-      dated.clearExpectedAlerts();
-    }
-    if (!state.catalog().level().allows(FeatureLevel.V13)) {
-      dated.clearExpectedRevisions();
-    }
     return new Command.Envelope(CommandBody.newBuilder().setEditCase(dated).build());
   }
 
@@ -321,7 +313,7 @@ public final class CaseService implements CasesApi {
         .askUpToDate(state::catalog)
         .thenApplyAsync(
             catalog -> {
-              FeatureGate.require(catalog, FeatureLevel.V10, "cases");
+              FeatureGate.requireReady(catalog);
               try {
                 return question.get();
               } catch (ListRows.Replaced meanwhile) {

@@ -1,10 +1,9 @@
 package dev.insitu.server.change;
 
 import com.google.protobuf.ByteString;
+import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
-import dev.insitu.api.routes.Act;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;
@@ -15,14 +14,8 @@ import dev.insitu.protocol.proto.RequestStamp;
 import dev.insitu.server.audit.AuditService;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
-/**
- * One try of a client's change: the entry for the log, and then the log's decision.
- *
- * <p>Below level 12 the log can't decide. The guards are then asked here, before the bare commands
- * are logged, so a try that crosses another or is held up may still pass.
- */
+/** One try of a client's change: the entry for the log, and then the log's decision. */
 public final class ChangeTry {
   private final AlertLogStateMachine state;
   private final AuditService audit;
@@ -47,34 +40,12 @@ public final class ChangeTry {
   }
 
   private List<Command> entry(ClientChange.Builder logged) {
-    if (!state.catalog().level().allows(FeatureLevel.V12)) {
-      return bareEntry();
-    }
+    FeatureGate.requireReady(state.catalog());
     logged
         .setRequest(stamp)
         .setCommands(ByteString.copyFrom(CommandCodec.encode(change.commands())));
     change.acts().forEach(act -> logged.addAudit(audit.recordOf(act)));
     return List.of(new Command.Envelope(CommandBody.newBuilder().setClientChange(logged).build()));
-  }
-
-  private List<Command> bareEntry() {
-    Optional<ChangeOutcome> obstacle = state.changes().obstacleTo(change.commands());
-    if (obstacle.isPresent()) {
-      throwIfRefusal(obstacle.get());
-      return List.of();
-    }
-    List<Command> entry = change.commands().stream().flatMap(ChangeTry::bare).toList();
-    for (Act act : change.acts()) {
-      entry = audit.recorded(entry, act);
-    }
-    return entry;
-  }
-
-  private static Stream<Command> bare(Command command) {
-    return command instanceof Command.Envelope envelope && envelope.body().hasChangeTokens()
-        ? envelope.body().getChangeTokens().getFactsList().stream()
-            .map(fact -> new Command.Envelope(CommandBody.newBuilder().setTokenFact(fact).build()))
-        : Stream.of(command);
   }
 
   /** Whether this try or another has completed the request. */
@@ -87,7 +58,7 @@ public final class ChangeTry {
     outcome().ifPresent(this::throwIfRefusal);
   }
 
-  /** The log's decision. There is none below level 12, or while the request is open. */
+  /** The log's decision. There is none while the request is open. */
   public Optional<ChangeOutcome> outcome() {
     return state.changes().receiptOf(stamp).map(ChangeReceipt::getOutcome);
   }

@@ -347,7 +347,7 @@ final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public CompletableFuture<Findings> investigate(EventSearch search) {
-    FeatureGate.require(catalog(), FeatureLevel.V9, "investigations");
+    FeatureGate.requireReady(catalog());
     return runtime.forClient(investigations.ask(search), "this node is too busy to ask the sites");
   }
 
@@ -406,7 +406,7 @@ final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public FeatureLevel featureLevel() {
-    FeatureGate.require(catalog(), FeatureLevel.OLDEST, "calls");
+    FeatureGate.requireReady(catalog());
     return catalog().level();
   }
 

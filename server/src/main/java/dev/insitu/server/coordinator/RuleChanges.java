@@ -161,7 +161,7 @@ final class RuleChanges {
                       asked.request(),
                       scopeOf(rule.name()),
                       rule.text(),
-                      withTerms(put, change, before.ruleSet(), asked),
+                      withTerms(change, before.ruleSet(), asked),
                       actOn(rule.name(), "put", rule.text(), asked))
                   .thenCompose(
                       logged ->
@@ -181,23 +181,13 @@ final class RuleChanges {
     }
   }
 
-  /** The log checks the precondition again in its turn, and keeps the set, from level 9 on. */
-  private static Command withTerms(
-      Command plain, ChangeRule.Builder change, RuleSet before, Asked asked) {
-    if (!before.catalog().level().allows(FeatureLevel.V9)) {
-      return plain;
-    }
+  /** The log checks the precondition again in its turn, and keeps the set. */
+  private static Command withTerms(ChangeRule.Builder change, RuleSet before, Asked asked) {
     if (!asked.precondition().equals(Precondition.NONE)) {
       change.setExpectedTag(before.rule(change.getName()).tag().orElse(""));
     }
-    asked
-        .set()
-        .ifPresent(
-            set ->
-                change.setSet(set).setKeepsSets(before.catalog().level().allows(FeatureLevel.V12)));
-    if (before.catalog().level().allows(FeatureLevel.V13)) {
-      asked.restoresMs().ifPresent(ms -> change.setRestoresMs(Math.min(ms, change.getAtMs())));
-    }
+    asked.set().ifPresent(set -> change.setSet(set).setKeepsSets(true));
+    asked.restoresMs().ifPresent(ms -> change.setRestoresMs(Math.min(ms, change.getAtMs())));
     return new Command.Envelope(CommandBody.newBuilder().setChangeRule(change).build());
   }
 
@@ -376,7 +366,7 @@ final class RuleChanges {
             asked.request(),
             scopeOf(name),
             "",
-            withTerms(delete, change, before.ruleSet(), asked),
+            withTerms(change, before.ruleSet(), asked),
             actOn(name, "delete", "", asked))
         .thenCompose(
             logged ->

@@ -8,7 +8,6 @@ import dev.insitu.host.config.NodeConfig;
 import dev.insitu.host.config.Right;
 import dev.insitu.host.config.Secrets;
 import dev.insitu.host.config.Tokens;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.SignedTokenFact;
@@ -50,7 +49,7 @@ public final class Identities implements Authenticator, AutoCloseable {
   private final Tokens deployed;
   private final TokenFile file;
 
-  /** Such a node can't know the level, and must ask before its log lets it serve. */
+  /** Such a node can't know whether there are tokens, and must ask before its log lets it serve. */
   private final boolean startedEmpty;
 
   private final TokenExchange exchange;
@@ -84,22 +83,14 @@ public final class Identities implements Authenticator, AutoCloseable {
   }
 
   /** Call it once the node's log and links are open. */
-  public void start(Supplier<FeatureLevel> level) {
+  public void start() {
     patientUntilMs =
         runtime.monotonicMs()
             + (runtime.config().isCoordinator() && !startedEmpty
                 ? COORDINATORS_PATIENCE_MS
                 : MEMBERS_PATIENCE_MS);
     openId.ifPresent(OpenIdVerifier::start);
-    thread.repeat(
-        POLL_MS,
-        () -> {
-          if (!book().isEmpty()
-              || level.get().allows(FeatureLevel.V10)
-              || (startedEmpty && isCatchingUp())) {
-            poll();
-          }
-        });
+    thread.repeat(POLL_MS, this::poll);
   }
 
   private void poll() {

@@ -11,7 +11,6 @@ import dev.insitu.coordinator.audit.TokenFacts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Right;
 import dev.insitu.host.config.Tokens;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;
@@ -66,8 +65,7 @@ public final class TokenService implements TokensApi {
 
   /** Tells the log of this node's deployment file. Call it often on one thread, once caught up. */
   public void poll() {
-    if (runtime.monotonicMs() < nextTellingMs
-        || !state.catalog().level().allows(FeatureLevel.V12)) {
+    if (runtime.monotonicMs() < nextTellingMs || !state.isFounded()) {
       return;
     }
     nextTellingMs = runtime.monotonicMs() + TELL_AGAIN_MS;
@@ -84,7 +82,7 @@ public final class TokenService implements TokensApi {
         .askUpToDate(state::catalog)
         .thenCompose(
             catalog -> {
-              FeatureGate.require(catalog, FeatureLevel.V10, "named tokens");
+              FeatureGate.requireReady(catalog);
               return identities.latest();
             })
         .thenApply(this::list);
@@ -178,8 +176,7 @@ public final class TokenService implements TokensApi {
                       .setName(name)
                       .setRevokes(true)
                       .addAllAdministrators(digestsOf(before, this::administers));
-              boolean mayShare = state.catalog().level().allows(FeatureLevel.V13);
-              TokenBook.revocationsOf(ending, mayShare ? TokenExchange.DIGESTS_A_FACT : 1)
+              TokenBook.revocationsOf(ending, TokenExchange.DIGESTS_A_FACT)
                   .forEach(fact -> change.addFacts(signed(fact)));
               Act act =
                   new Act(

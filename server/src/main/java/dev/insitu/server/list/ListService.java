@@ -13,7 +13,6 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.proto.ChangeOutcome;
@@ -260,7 +259,7 @@ public final class ListService implements ListsApi, AutoCloseable {
   }
 
   private void requireLevel() {
-    FeatureGate.require(log.get().catalog(), FeatureLevel.V9, "lists");
+    FeatureGate.requireReady(log.get().catalog());
   }
 
   private Problem explain(String list, ChangeOutcome refusal) {

@@ -9,7 +9,6 @@ import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
@@ -202,7 +201,7 @@ final class ListUpload {
             .mapToLong(site -> state.lists().heldBy(site, list).getChangedMs())
             .reduce(editedMs, Math::max);
     commit.setAtMs(Math.min(nowMs - 1, latestMs) + 1);
-    return state.catalog().level().allows(FeatureLevel.V12) ? commit.setEditedMs(editedMs) : commit;
+    return commit.setEditedMs(editedMs);
   }
 
   /**
@@ -243,8 +242,7 @@ final class ListUpload {
   /** The unfinished upload is another try of this request, unless a later request has begun one. */
   private void awaitOtherTry() throws InterruptedException {
     long untilMs = runtime.monotonicMs() + OTHER_TRY_WAIT_MS;
-    while (state.catalog().level().allows(FeatureLevel.V12)
-        && rows.head().getUpload() != 0
+    while (rows.head().getUpload() != 0
         && lastUploadAskedMs(stamp) <= stamp.getYieldsAfterMs()
         && runtime.monotonicMs() < untilMs) {
       Thread.sleep(POLL_MS);

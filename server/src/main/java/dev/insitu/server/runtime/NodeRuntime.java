@@ -169,7 +169,7 @@ public final class NodeRuntime implements AutoCloseable {
       LOG.warn("HTTP is plain, so tokens and events cross the network in the clear");
     }
     links.open();
-    identities.start(() -> role.catalog().level());
+    identities.start();
     configThread.repeat(METRICS_MS, identities::save);
     core.execute(this::poll);
     core.repeat(METRICS_MS, metrics::copyFromCore);

@@ -1,6 +1,5 @@
 package dev.insitu.site.report;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Preview;
@@ -49,11 +48,7 @@ final class Previewer {
   /** The preview that is due, if the feed has sent the reports before this one. */
   Message.@Nullable Envelope poll(long unsent) {
     long first = Math.max(unsent, next);
-    boolean isDue =
-        unsent > barrier
-            && state.catalog().level().allows(FeatureLevel.V13)
-            && state.backlog().reaches(first - 1)
-            && hasNews(first);
+    boolean isDue = unsent > barrier && state.backlog().reaches(first - 1) && hasNews(first);
     return isDue ? preview(first) : null;
   }
 

@@ -3,7 +3,6 @@ package dev.insitu.site.restate;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SlotSet;
 import dev.insitu.protocol.cluster.Slots;
@@ -310,9 +309,7 @@ final class KeyScanner {
           : List.of(
               new Statement.Claim(
                   lane.id(), history.key, Statement.ALL_RULES, changedFromMs, level));
-    } else if (scan.scope() == Scan.Scope.CLAIMS
-        && history.sentCount() > 0
-        && state.catalog().level().allows(FeatureLevel.V11)) {
+    } else if (scan.scope() == Scan.Scope.CLAIMS && history.sentCount() > 0) {
       // Its events come with the near keys, or have been pushed since.
       return KeyRestatement.ofTerms(state, cache, history);
     }

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.lab.promises.Stage;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
@@ -17,8 +16,8 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Events that are equal in their time and in all their values each count once. */
@@ -33,10 +32,9 @@ class EqualEventsTest {
       "CREATE RULE gross ON pay PARTITION BY card WITHIN 10 MINUTES HAVING SUM(amount + fee) > 900;";
   private static final int CARDS = 64;
 
-  @ParameterizedTest
-  @CsvSource({"V11", "V12"})
-  void theyAreSentAgainWithANewColumn(FeatureLevel level) {
-    Stage stage = new Stage(STREAM.formatted("") + BIG, 1, world -> world.level = level);
+  @Test
+  void theyAreSentAgainWithANewColumn() {
+    Stage stage = new Stage(STREAM.formatted("") + BIG, 1);
     stage.pass(6_000);
     pay(stage, "s0", EqualEventsTest::copiesOf, EqualEventsTest::amountOf);
     pay(stage, "s1", card -> 1, card -> 990 - copiesOf(card) * amountOf(card));

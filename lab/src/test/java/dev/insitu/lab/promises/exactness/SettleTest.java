@@ -4,10 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.lab.promises.Stage;
-import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -132,25 +130,6 @@ class SettleTest {
 
     assertOneAlertOnTime(stage, endMs, dueMs);
     assertThat(stage.alerts().get(0).summary().steps()).containsExactly("dear");
-  }
-
-  @Test
-  @Tag("slow")
-  void atLevel12AWindowThatExpiresInAShortOutageAfterALongSettleGetsAGap() {
-    String rule = RULE.formatted("1 MINUTE", JUST_TWO, "1 HOUR");
-    Stage stage = new Stage(HEAD + rule, 1, world -> world.level = FeatureLevel.V12);
-    stage.pass(5_123);
-    stage.pass(55 * 60_000);
-    long endMs = 60_000;
-    stage.call("s0", 2, 1, endMs);
-    stage.pass(5 * 60_000);
-    stage.world.coordinators.forEach(Machine::kill);
-    stage.pass(10 * 60_000);
-    stage.world.coordinators.forEach(Machine::start);
-    stage.pass(3 * 60_000);
-
-    assertThat(stage.alerts()).isEmpty();
-    assertThat(stage.gaps()).anyMatch(gap -> gap.fromMs() <= endMs && endMs <= gap.untilMs());
   }
 
   @Test

@@ -3,7 +3,6 @@ package dev.insitu.lab.promises.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
@@ -15,7 +14,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site has more to report than the coordinators' heap holds, and keeps to its credit. */
@@ -27,12 +25,10 @@ class CreditsTest {
   private final AtomicInteger askedAgain = new AtomicInteger();
   private volatile String leader;
   private Stage stage;
-  private FeatureLevel level = FeatureLevel.NEWEST;
 
   @ParameterizedTest
-  @CsvSource({"1, V10", "2, V10", "1, V9", "2, V9", "1, V8", "2, V8"})
-  void everyEventThatHasArrivedHoldsItsWindowOnceTheSiteIsCutOff(int teamSize, FeatureLevel at) {
-    level = at;
+  @ValueSource(ints = {1, 2})
+  void everyEventThatHasArrivedHoldsItsWindowOnceTheSiteIsCutOff(int teamSize) {
     overfill(teamSize);
     stage.pass(3_500);
     stage.cut("s0");
@@ -86,7 +82,6 @@ class CreditsTest {
             Stage.RULES,
             teamSize,
             world -> {
-              world.level = level;
               world.budgetBytes = (4 << 20) / teamSize;
               world.leastQuotaBytes = world.budgetBytes;
               world.listener = (to, from, message) -> note(from, message);

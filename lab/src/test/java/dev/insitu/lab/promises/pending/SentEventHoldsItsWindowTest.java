@@ -15,10 +15,12 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.testing.KnownBug;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -226,18 +228,30 @@ class SentEventHoldsItsWindowTest {
         : message instanceof Message.Catalog;
   }
 
+  /** At level 8, builds from 0.2.0 on spelled an event out in the key of a mark. */
   @ParameterizedTest
   @EnumSource
   void soDoesOneThatWasLoggedInFormat8(Plan plan) {
     Stage stage = new Stage(Stage.RULES, 2, plan, world -> world.level = FeatureLevel.V8);
-    stage.call("s0", 1, 0.9);
+    long timeMs = stage.active().nowMs();
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9, timeMs);
+    List<Value> row = List.of(new Value.Text("+1"), new Value.Chance(0.9));
+    Command.SentEvent sent =
+        new Command.SentEvent("calls", new Event(timeMs, "s0", row), Projection.of(row));
+    byte[] block =
+        CommandCodec.encode(List.of(new Command.Block(0, false, List.of(sent), List.of())));
+    String spelled = Base64.getEncoder().withoutPadding().encodeToString(block);
+    Command.Mark mark = new Command.Mark(new Relevance(1, 0), spelled, "s0", timeMs, timeMs);
+    stage.world.alertLog.append(
+        stage.active(), CommandCodec.encode(List.of(new Command.Sent(0, List.of(mark)))));
     stage.pass(1_500);
-    loseWithAllCoordinators(stage, "s0");
+    stage.restartCoordinators();
+    stage.pass(10_000);
     put(stage, RULE.replace("10 MINUTES", "50 SECONDS").replace(";", ""));
     stage.call("s1", 2, 0.9);
 
     assertHeld(stage);
-    assertThat(stage.active().coordinator().alertLog().sent().position()).isZero();
   }
 
   /** The first owner can't log the event, and the second gets it only as a restatement. */
@@ -367,10 +381,9 @@ class SentEventHoldsItsWindowTest {
     assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactly("brief");
   }
 
-  @ParameterizedTest
-  @EnumSource
-  void aWindowThatIsShortenedDuringTheCutWaitsForAnEventInsideAMark(FeatureLevel level) {
-    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> world.level = level);
+  @Test
+  void aWindowThatIsShortenedDuringTheCutWaitsForAnEventInsideAMark() {
+    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> {});
     long aheadMs = stage.active().nowMs() + 30_000;
     stage.call("s0", 1, 0.1, aheadMs - 20_000);
     stage.call("s0", 1, 0.1, aheadMs);
@@ -395,14 +408,7 @@ class SentEventHoldsItsWindowTest {
   })
   void aShortenedWindowAmongEventsThatAreDatedAhead(
       int apartMs, int withinMs, int afterMs, boolean held) {
-    for (FeatureLevel level : FeatureLevel.values()) {
-      assertShortened(level, apartMs, withinMs, afterMs, held);
-    }
-  }
-
-  private static void assertShortened(
-      FeatureLevel level, int apartMs, int withinMs, int afterMs, boolean held) {
-    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> world.level = level);
+    Stage stage = new Stage(Stage.RULES, 1, Plan.CENTRAL, world -> {});
     long middleMs = stage.active().nowMs() + 30_000;
     for (int i = -2; i <= 2; i++) {
       stage.call("s0", 1, 0.1, middleMs + (long) i * apartMs);
@@ -507,24 +513,7 @@ class SentEventHoldsItsWindowTest {
   })
   void aNewRuleWithAnotherKeyWaitsJustForTheSentEventsOfThatKey(
       String takeover, String caller, boolean held) {
-    assertAnotherKey(FeatureLevel.NEWEST, takeover, caller, held);
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "never, +1, true",
-    "never, +3, false",
-    "after the cut, +1, true",
-    "after the cut, +3, false",
-    "with the cut, +1, true",
-    "with the cut, +3, false",
-    "with the cut and after an alert, +1, true",
-    "with the cut and after an alert, +3, false",
-    "with the cut and after the put, +1, true",
-    "with the cut and after the put, +3, false"
-  })
-  void soDoesOneAtLevel8(String takeover, String caller, boolean held) {
-    assertAnotherKey(FeatureLevel.V8, takeover, caller, held);
+    assertAnotherKey(takeover, caller, held);
   }
 
   /** All that the log has of the event is a mark under another key. */
@@ -558,10 +547,10 @@ class SentEventHoldsItsWindowTest {
 
   /** The calls are pushed, or only named as a violation. No text tells that they are too short. */
   @ParameterizedTest
-  @CsvSource({"V8, CENTRAL", "V8, ADAPTIVE", "V9, CENTRAL", "V9, ADAPTIVE"})
-  void aYoungRuleIsNotHeldByWhatWasSentForAnotherAfterItCame(FeatureLevel level, Plan plan) {
+  @EnumSource(names = {"CENTRAL", "ADAPTIVE"})
+  void aYoungRuleIsNotHeldByWhatWasSentForAnotherAfterItCame(Plan plan) {
     String first = timedRule("first", "", "duration >= 600").replace(">= 1 ", ">= 40 ");
-    Stage stage = new Stage(TIMED_STREAM + first + ";", 1, plan, world -> world.level = level);
+    Stage stage = new Stage(TIMED_STREAM + first + ";", 1, plan, world -> {});
     add(stage, timedRule("busy", "", "duration >= 800"));
     for (int i = 0; i < 10; i++) {
       timedCall(stage, "s0", stage.active().nowMs(), 700, 1);
@@ -572,8 +561,7 @@ class SentEventHoldsItsWindowTest {
     assertMatch(stage, 900, false);
   }
 
-  private static void assertAnotherKey(
-      FeatureLevel level, String takeover, String caller, boolean held) {
+  private static void assertAnotherKey(String takeover, String caller, boolean held) {
     String first =
         Stage.RULES
             .replace("caller TEXT,", "caller TEXT, callee TEXT,")
@@ -584,7 +572,7 @@ class SentEventHoldsItsWindowTest {
             takeover.endsWith("alert") ? first.replace(">= 2", ">= 1") : first,
             2,
             Plan.ADAPTIVE,
-            world -> world.level = level);
+            world -> {});
     String busy = RULE.replace(";", "").replace(">= 2", ">= 40");
     callWithCallee(stage, "s0");
     stage.pass(1_500);

@@ -9,9 +9,6 @@ import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.RaiseLevel;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -146,30 +143,14 @@ class FirstFillingTest {
     assertThat(stage.alerts()).extracting(Command.Alert::version).containsOnly(2);
   }
 
-  @ParameterizedTest
-  @ValueSource(strings = {"7 DAYS", "7 DAYS FROM NOW"})
-  void atLevel12SuchARuleGetsADatedGapAndCanStillBeEdited(String window) {
-    Stage stage = atLevel12(RULE.formatted("week", window, "IN", 3));
-    fillAfterTwoOldCalls(stage);
-    stage.pass(10_000);
-    put(stage, RULE.formatted("week", window, "IN", 4));
-    stage.pass(20_000);
-    stage.save("s0", Collections.nCopies(4, "+2"), 1, stage.active().nowMs());
-    stage.pass(3_000);
-
-    assertThat(stage.alerts()).extracting(Command.Alert::version).containsExactly(2);
-    assertThat(stage.gaps()).isNotEmpty().allMatch(gap -> gap.fromMs() >= 0);
-  }
-
   @Test
   void anOlderArchiveKeepsSuchEventsOnceTheLevelIsRaised() {
-    Stage stage = atLevel12(RULE.formatted("week", "7 DAYS", "IN", 3));
-    stage.pass(5_000);
-    append(
-        stage,
-        new Command.Envelope(
-            CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(13)).build()));
-    stage.pass(5_000);
+    Stage stage =
+        new Stage(
+            STREAM + RULE.formatted("week", "7 DAYS", "IN", 3),
+            1,
+            world -> world.level = FeatureLevel.V12);
+    stage.pass(10_000);
     fillAfterTwoOldCalls(stage);
     callAgain(stage);
 
@@ -187,10 +168,6 @@ class FirstFillingTest {
     callAgain(stage);
 
     assertOnlyAlerts(stage, "a+2");
-  }
-
-  private static Stage atLevel12(String rule) {
-    return new Stage(STREAM + rule, 1, world -> world.level = FeatureLevel.V12);
   }
 
   private static String rule(String name, String window, String where) {

@@ -11,8 +11,6 @@ import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Script;
 import java.util.List;
 import org.junit.jupiter.api.Tag;
@@ -201,9 +199,6 @@ class WindowsOfDaysTest {
     stage.pass(85 * MINUTE);
     assertThat(archiveRows()).isZero();
 
-    append(
-        new Command.Envelope(
-            CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(9)).build()));
     put(rule("24 HOURS", 2));
     outliveTheLogs();
     stage.call("s1", 1, 0.9);

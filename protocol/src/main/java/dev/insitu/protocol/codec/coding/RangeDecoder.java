@@ -2,8 +2,6 @@ package dev.insitu.protocol.codec.coding;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-
 /** The reading end of the range coder. */
 public final class RangeDecoder extends Coder {
   private static final byte[] EMPTY = {};
@@ -13,11 +11,6 @@ public final class RangeDecoder extends Coder {
 
   /** How far into the range the message's number lies. */
   private long offset;
-
-  /** For a connection whose ends agree on no link format, so that its coding must never change. */
-  public RangeDecoder() {
-    this(FeatureLevel.OLDEST.linkFormat());
-  }
 
   public RangeDecoder(int format) {
     super(format);

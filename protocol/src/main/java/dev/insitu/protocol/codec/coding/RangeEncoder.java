@@ -1,6 +1,5 @@
 package dev.insitu.protocol.codec.coding;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import java.util.Arrays;
 
 /** The writing end of the range coder. */
@@ -12,11 +11,6 @@ public final class RangeEncoder extends Coder {
 
   /** The start of the range, less the bytes already written. It may overflow into them. */
   private long low;
-
-  /** For a connection whose ends agree on no link format, so that its coding must never change. */
-  public RangeEncoder() {
-    this(FeatureLevel.OLDEST.linkFormat());
-  }
 
   public RangeEncoder(int format) {
     super(format);

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.codec.coding;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.Numeral;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -29,7 +28,7 @@ public final class TextModel {
   private @Nullable TemplateModel templates;
 
   public TextModel(Coder coder, int contexts) {
-    this(coder, contexts, coder.format() >= FeatureLevel.V10.linkFormat());
+    this(coder, contexts, true);
   }
 
   TextModel(Coder coder, int contexts, boolean hasTemplates) {

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.codec.link;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -10,7 +9,6 @@ import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.protocol.message.SentCommands.SentEvent;
 import dev.insitu.rules.Event;
 import java.util.List;
-import java.util.function.BiFunction;
 
 /** Codes a block. */
 final class BlockModel {
@@ -19,30 +17,26 @@ final class BlockModel {
   private static final int EVENTS = 0;
   private static final int LATEST = 1;
 
-  private final boolean isFormat17;
   private final MarkModel marks;
   private final PulledEventModel recent;
   private final NumberModel numbers;
   private final FlagModel isKeptLong;
-  private final BiFunction<Long, SentEvent, SentEvent> model;
+  private final SentEventModel model;
 
-  /** About the present. In format 17 that goes by the last block. */
+  /** About the present. */
   private long latestMs;
 
   BlockModel(Coder coder, MarkModel marks, PulledEventModel recent) {
     this.recent = recent;
-    this.isFormat17 = coder.format() < FeatureLevel.V10.linkFormat();
     this.marks = marks;
     this.numbers = new NumberModel(coder, LATEST + 1);
     this.isKeptLong = new FlagModel(coder, 1);
-    this.model = isFormat17 ? new Format17EventModel(coder)::code : new SentEventModel(coder)::code;
+    this.model = new SentEventModel(coder);
   }
 
   Block code(Block given) {
     Command.Sent rest = marks.code(new Command.Sent(given.beat(), given.marks()));
-    if (!isFormat17) {
-      latestMs = numbers.near(LATEST, latestMs, latestOf(given.events()));
-    }
+    latestMs = numbers.near(LATEST, latestMs, latestOf(given.events()));
     List<SentEvent> events = numbers.list(EVENTS, given.events(), BLANK_EVENT, this::event);
     latestMs = latestOf(events);
     return new Block(rest.beat(), isKeptLong.code(0, given.keptLong()), events, rest.marks());
@@ -51,7 +45,7 @@ final class BlockModel {
   private SentEvent event(SentEvent given) {
     SentEvent sent = recent.code(PulledEventModel.Use.IN_BLOCK, given.event(), given::equals);
     if (sent == null) {
-      sent = model.apply(latestMs, given);
+      sent = model.code(latestMs, given);
       if (latestMs - sent.event().time() > SentEventModel.OLD_MS) {
         recent.remember(sent);
       }

@@ -2,7 +2,6 @@ package dev.insitu.protocol.codec.link;
 
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.SlotSet;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.codec.RangeCodec;
@@ -11,7 +10,6 @@ import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.SymbolModel;
 import dev.insitu.protocol.codec.coding.TextModel;
-import dev.insitu.protocol.message.Credits;
 import dev.insitu.protocol.message.Message.Announcement;
 import dev.insitu.protocol.message.Message.Catalog;
 import dev.insitu.protocol.message.Message.CatalogConfirmation;
@@ -74,7 +72,6 @@ final class ControlModel {
   private final NumberModel numbers;
   private final NumberModel counts;
   private final SymbolModel constants;
-  private final boolean hasCredits;
 
   private final Lazy<TimeModel> bounds;
   private final Lazy<TextModel> texts;
@@ -82,20 +79,15 @@ final class ControlModel {
   private final Lazy<ProtoModel> protos;
 
   private final Coder coder;
-  private final boolean hasLongLanes;
-  private final @Nullable FlagModel repeatsSlots;
+  private final FlagModel repeatsSlots;
   private List<SlotSet> lastSlots = List.of();
 
   ControlModel(Coder coder) {
-    this.repeatsSlots =
-        coder.format() >= FeatureLevel.V9.linkFormat() ? new FlagModel(coder, 1) : null;
+    this.repeatsSlots = new FlagModel(coder, 1);
     this.coder = coder;
-    this.hasLongLanes = coder.format() >= FeatureLevel.V9.linkFormat();
     this.numbers = new NumberModel(coder, last.length);
-    this.hasCredits = coder.format() >= FeatureLevel.V9.linkFormat();
     this.counts = new NumberModel(coder, 1);
-    this.constants =
-        new SymbolModel(coder, coder.format() >= FeatureLevel.V9.linkFormat() ? 4 : 3, PLAN + 1);
+    this.constants = new SymbolModel(coder, 4, PLAN + 1);
 
     this.bounds = new Lazy<>(() -> new TimeModel(coder, 1));
     this.texts = new Lazy<>(() -> new TextModel(coder, 1));
@@ -109,7 +101,7 @@ final class ControlModel {
         number(Field.EPOCH, given.epoch()),
         number(Field.NEXT_REPORT, given.next()),
         number(Field.HEARD_BEAT, given.heardBeat()),
-        hasCredits ? number(Field.CREDIT, given.credit()) : Credits.UNLIMITED);
+        number(Field.CREDIT, given.credit()));
   }
 
   Scan code(Scan given) {
@@ -126,7 +118,7 @@ final class ControlModel {
 
   /** An owner sends the same lookup to each site of a teammate, and its slots cross only once. */
   private List<SlotSet> slots(List<SlotSet> given) {
-    if (repeatsSlots == null || !repeatsSlots.code(0, given.equals(lastSlots))) {
+    if (!repeatsSlots.code(0, given.equals(lastSlots))) {
       lastSlots =
           counts.list(0, given, BLANK_SLOTS, set -> new SlotSet(bytes.get().entry(set.bytes())));
     }
@@ -195,8 +187,8 @@ final class ControlModel {
         (int) number(Field.LANE, given.id()),
         constants.code(PLAN, given.plan(), Plan.values()),
         counts.list(0, given.members(), BLANK_MEMBER, this::member),
-        hasLongLanes ? keep(given.keep()) : null,
-        coder.format() < FeatureLevel.V13.linkFormat() ? 0 : bound(given.graceMs()));
+        keep(given.keep()),
+        bound(given.graceMs()));
   }
 
   private LaneSpec.@Nullable Keep keep(LaneSpec.@Nullable Keep given) {
@@ -219,9 +211,6 @@ final class ControlModel {
   }
 
   private Map<String, List<ColumnRange>> ranges(Map<String, List<ColumnRange>> given) {
-    if (coder.format() < FeatureLevel.V10.linkFormat()) {
-      return Map.of();
-    }
     byte[] bytes = RangeCodec.encode(given);
     return RangeCodec.decode(coder.bytes(counts.code(0, bytes.length), bytes));
   }

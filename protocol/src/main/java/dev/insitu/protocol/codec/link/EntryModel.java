@@ -2,7 +2,6 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.Coder;
@@ -80,7 +79,6 @@ public final class EntryModel {
   private final Lazy<BlockModel> blocks;
   private final Lazy<HeardModel> heard;
   private final Lazy<PendingModel> pending;
-  private final boolean isFormat18;
 
   /** The keys of the last checkpoints. Those that wait for a site are listed again and again. */
   private final Map<String, List<OpenKey>> listedByShards = new HashMap<>();
@@ -97,7 +95,6 @@ public final class EntryModel {
 
   public EntryModel(Coder coder, KindBytes meter) {
     this.meter = meter;
-    this.isFormat18 = coder.format() >= FeatureLevel.V10.linkFormat();
     this.coder = coder;
     this.numbers = new NumberModel(coder, Field.values().length);
     this.flags = new FlagModel(coder, Flag.values().length);
@@ -164,27 +161,28 @@ public final class EntryModel {
       return marks.code(given instanceof Command.Sent sent ? sent : MarkModel.BLANK);
     } else if (flag(Flag.CHECKPOINT, given instanceof Checkpoint)) {
       return checkpoint(given instanceof Checkpoint checkpoint ? checkpoint : BLANK_CHECKPOINT);
-    } else if (isFormat18 && flag(Flag.HEARD, given instanceof Command.Heard)) {
+    } else if (flag(Flag.HEARD, given instanceof Command.Heard)) {
       return heard.get().code(given instanceof Command.Heard it ? it : HeardModel.BLANK);
-    } else if (isFormat18 && flag(Flag.PENDING, given instanceof Command.Pending)) {
+    } else if (flag(Flag.PENDING, given instanceof Command.Pending)) {
       return pending.get().code(given instanceof Command.Pending it ? it : PendingModel.BLANK);
-    } else if (isFormat18 && flag(Flag.COUNTED, given instanceof Command.Counted)) {
+    } else if (flag(Flag.COUNTED, given instanceof Command.Counted)) {
       return alerts.code(
           given instanceof Command.Counted it ? it : new Command.Counted(alert, 0, 1, List.of()));
     }
-    // No command is stored in no bytes, so those can stand for a form that level 8 lacks.
-    boolean isOfLevel9 =
+    // No command is stored in no bytes, so those can stand for the kinds that have models of their
+    // own.
+    boolean isModelled =
         isSummarized || given instanceof Command.Block || given instanceof Command.Fence;
-    byte[] bytes = bytes(isOfLevel9 ? new byte[0] : CommandCodec.encode(List.of(given)));
+    byte[] bytes = bytes(isModelled ? new byte[0] : CommandCodec.encode(List.of(given)));
     if (bytes.length == 0) {
-      return ofLevel9(given, alert);
+      return modelled(given, alert);
     }
     List<Command> stored = CommandCodec.decode(bytes);
     require(stored.size() == 1, "a command is garbled");
     return stored.get(0);
   }
 
-  private Command ofLevel9(Command given, Command.Alert alert) {
+  private Command modelled(Command given, Command.Alert alert) {
     if (flag(Flag.BLOCK, given instanceof Command.Block)) {
       return blocks.get().code(given instanceof Command.Block block ? block : Command.Block.EMPTY);
     } else if (flag(Flag.FENCE, given instanceof Command.Fence)) {
@@ -248,7 +246,7 @@ public final class EntryModel {
     if (listedByShards.size() > MOST_OWNERS) {
       listedByShards.clear();
     }
-    listedByShards.put(shards, isFormat18 ? coded : List.of());
+    listedByShards.put(shards, coded);
     return coded;
   }
 

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.codec.link;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Seat;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -39,7 +38,6 @@ final class HeartbeatModel {
   private final NumberModel counts;
   private final FlagModel flags;
   private final Lazy<TextModel> names;
-  private final boolean hasTicks;
 
   /** Each status is coded against the one that had its position in the last heartbeat. */
   private List<MemberStatus> last = List.of();
@@ -48,7 +46,6 @@ final class HeartbeatModel {
   private long tick = Message.Heartbeat.UNTIMED;
 
   HeartbeatModel(Coder coder) {
-    this.hasTicks = coder.format() >= FeatureLevel.V11.linkFormat();
     this.numbers = new NumberModel(coder, Field.values().length);
     this.counts = new NumberModel(coder, 2);
     this.flags = new FlagModel(coder, Flag.values().length);
@@ -58,7 +55,7 @@ final class HeartbeatModel {
   Message.Heartbeat code(Message.Heartbeat given) {
     position = 0;
     last = counts.list(0, given.members(), BLANK, this::status);
-    tick = hasTicks ? number(Field.TICK, tick, given.tick()) : tick;
+    tick = number(Field.TICK, tick, given.tick());
     return new Message.Heartbeat(last, tick);
   }
 

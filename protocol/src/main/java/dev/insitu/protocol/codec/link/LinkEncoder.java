@@ -17,7 +17,7 @@ public final class LinkEncoder {
   public static final int VERSION = FeatureLevel.NEWEST.linkFormat();
 
   /** Models keep every format from this one on: see {@link RangeEncoder#format}. */
-  public static final int OLDEST_VERSION = FeatureLevel.OLDEST.linkFormat();
+  public static final int OLDEST_VERSION = FeatureLevel.LOWEST.linkFormat();
 
   private final RangeEncoder coder;
   private final RecordMeter meter;
@@ -43,15 +43,10 @@ public final class LinkEncoder {
   public static int formatFor(Message message) {
     if (message instanceof Message.Relay relay) {
       return formatFor(relay.message());
-    } else if (message instanceof Message.Catalog catalog) {
-      return catalog.level().linkFormat();
     }
-    boolean isOfLevel9 =
-        message instanceof Message.Envelope
-            || message instanceof Message.OutOfCredit
-            || (message instanceof Message.Scan scan
-                && scan.scope().compareTo(Message.Scan.Scope.NEAR) >= 0);
-    return isOfLevel9 ? FeatureLevel.V9.linkFormat() : OLDEST_VERSION;
+    return message instanceof Message.Catalog catalog
+        ? catalog.level().linkFormat()
+        : OLDEST_VERSION;
   }
 
   /**

@@ -2,7 +2,6 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -14,10 +13,9 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Names an event that a block has just carried, from link format 19 on. The events that are pulled
- * for an alert come again with it, if their block is not committed yet, and once more if they are
- * counted for a revision. They come in the order in which each site sent them, so most only follow
- * on in one of a few runs.
+ * Names an event that a block has just carried. The events that are pulled for an alert come again
+ * with it, if their block is not committed yet, and once more if they are counted for a revision.
+ * They come in the order in which each site sent them, so most only follow on in one of a few runs.
  */
 final class PulledEventModel {
   /** Where an event may come again. */
@@ -56,13 +54,13 @@ final class PulledEventModel {
     this.coder = coder;
     this.isRepeat = new FlagModel(coder, 2 * Use.values().length);
     this.numbers = new NumberModel(coder, 2 * Use.values().length);
-    this.ring = new SentEvent[coder.format() >= FeatureLevel.V11.linkFormat() ? CAPACITY : 0];
+    this.ring = new SentEvent[CAPACITY];
     this.timesMs = new long[ring.length];
     this.index = new char[8 * ring.length];
   }
 
   void remember(SentEvent sent) {
-    if (ring.length > 0 && isSmall(sent)) {
+    if (isSmall(sent)) {
       ring[next] = sent;
       timesMs[next] = sent.event().time();
       index[slotOf(sent.event())] = (char) next;
@@ -72,9 +70,6 @@ final class PulledEventModel {
 
   /** Returns null, unless the same event is remembered in a form that serves. */
   @Nullable SentEvent code(Use use, Event given, Predicate<SentEvent> serves) {
-    if (ring.length == 0) {
-      return null;
-    }
     int place = index[slotOf(given)];
     SentEvent found = ring[place];
     int context = 2 * use.ordinal();

@@ -2,7 +2,6 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -54,21 +53,16 @@ final class PushModel {
   private final NumberModel beats;
   private final NumberModel times;
   private final FlagModel isExhibit;
-  private final NumberModel seqs;
-  private final SeqModel allSeqs;
+  private final SeqModel seqs;
   private final SteadyModel widths;
   private final List<ColumnModel> columns = new ArrayList<>();
-  private final boolean isFormat18;
   private final NumberModel textSources;
   private final NumberModel numerals;
-  private @Nullable Numbering numbering;
   private long pushes;
-  private long lastSeq;
 
   PushModel(Coder coder, int beatMs) {
     this.coder = coder;
     this.beatMs = beatMs;
-    this.isFormat18 = coder.format() >= FeatureLevel.V10.linkFormat();
     this.textSources = new NumberModel(coder, MAX_COLUMNS);
     this.numerals = new NumberModel(coder, 1);
     this.isRepeat = new FlagModel(coder, 2);
@@ -77,8 +71,7 @@ final class PushModel {
     this.beats = new NumberModel(coder, 2);
     this.times = new NumberModel(coder, 2);
     this.isExhibit = new FlagModel(coder, 3);
-    this.seqs = new NumberModel(coder, 2);
-    this.allSeqs = new SeqModel(coder);
+    this.seqs = new SeqModel(coder);
     this.widths = new SteadyModel(coder, BatchModel.LANE_CONTEXTS);
   }
 
@@ -94,13 +87,8 @@ final class PushModel {
     int exhibitContext = before == null ? 0 : before.isExhibit() ? 2 : 1;
     boolean exhibit = isExhibit.code(exhibitContext, given.isExhibit());
     long savedMs = Math.max(timeMs, (savedBeat - 1) * beatMs);
-    long seq = Push.NO_SEQ;
-    if (coder.format() >= FeatureLevel.V12.linkFormat()) {
-      seq = allSeqs.code("", savedMs, given.seq());
-      require(!exhibit || seq != Push.NO_SEQ, "an exhibit has no number");
-    } else if (exhibit) {
-      seq = exhibitSeq(savedMs, savedBeat == closedBeat, before == null, given.seq());
-    }
+    long seq = seqs.code("", savedMs, given.seq());
+    require(!exhibit || seq != Push.NO_SEQ, "an exhibit has no number");
     int laneContext = BatchModel.contextOf(lane);
     int width = coder.allocate(widths.code(laneContext, given.values().size()), VALUE_BYTES);
     Projection carried = projection(2 * laneContext + (exhibit ? 1 : 0), width, given.columns());
@@ -111,12 +99,12 @@ final class PushModel {
     List<Value> values = new ArrayList<>(width);
     int kind =
         before == null || exhibit ? carried.columns().cardinality() % (KINDS - 1) : KINDS - 1;
-    boolean isBusy = isFormat18 && ++pushes > MANY_PUSHES;
+    boolean isBusy = ++pushes > MANY_PUSHES;
     for (int i = 0, size = 0; i < width; i++) {
       Value value = Value.ABSENT;
       if (carried.columns().get(i)) {
         value = i < given.values().size() ? given.values().get(i) : Value.ABSENT;
-        Value known = isFormat18 ? knownText(i, key, before, value) : null;
+        Value known = knownText(i, key, before, value);
         value =
             known != null
                 ? known
@@ -137,21 +125,6 @@ final class PushModel {
         carried,
         replaces,
         Statement.ALL_RULES);
-  }
-
-  /** Before link format 20, only exhibits have numbers. */
-  private long exhibitSeq(long savedMs, boolean isNew, boolean isFirst, long given) {
-    lastSeq =
-        numbering == null
-            ? seqs.near(isFirst ? FIRST : FOLLOWING, lastSeq, given)
-            : seqs.near(isNew ? FIRST : FOLLOWING, numbering.guessSeq(savedMs), given);
-    if (isFormat18) {
-      numbering =
-          numbering == null
-              ? new Numbering(savedMs, lastSeq, savedMs, lastSeq)
-              : numbering.with(savedMs, lastSeq);
-    }
-    return lastSeq;
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.codec.link;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.DoubleModel;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -81,8 +80,7 @@ final class QueryModel {
   private PendingPage page(PendingPage given) {
     return new PendingPage(
         numbers.list(COUNT, given.windows(), BLANK_WINDOW, this::window),
-        coder.format() < FeatureLevel.V9.linkFormat()
-            || numbers.code(COUNT, given.complete() ? 1 : 0) == 1);
+        numbers.code(COUNT, given.complete() ? 1 : 0) == 1);
   }
 
   private KeyStatus status(KeyStatus given) {

@@ -2,7 +2,6 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -172,9 +171,7 @@ final class RepeatModel {
     coder.share(key);
     long seq = seq(first.seq(), given.push().seq());
     boolean exhibit =
-        seq != Push.NO_SEQ
-            && (coder.format() < FeatureLevel.V12.linkFormat()
-                || isExhibit.code(first.isExhibit() ? 1 : 0, given.push().isExhibit()));
+        seq != Push.NO_SEQ && isExhibit.code(first.isExhibit() ? 1 : 0, given.push().isExhibit());
     int width = coder.allocate(first.values().size(), VALUE_BYTES);
     List<Value> values = new ArrayList<>(width);
     for (int column = 0; column < width; column++) {

@@ -2,7 +2,6 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -11,7 +10,6 @@ import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.SentEvent;
-import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.BitSet;
@@ -58,7 +56,6 @@ final class SentEventModel {
   private final KeyTrails trails;
   private final RowModel rows;
   private final SeqModel seqs;
-  private final boolean hasSeqs;
   private SentEvent before = BlockModel.BLANK_EVENT;
   private KeyTrails.Trail trail = new KeyTrails.Trail();
   private int kind = FRESH;
@@ -81,7 +78,6 @@ final class SentEventModel {
     this.trails = new KeyTrails(coder);
     this.rows = new RowModel(coder);
     this.seqs = new SeqModel(coder);
-    this.hasSeqs = coder.format() >= FeatureLevel.V12.linkFormat();
   }
 
   /** The block's events are from about this instant, or older. */
@@ -125,7 +121,7 @@ final class SentEventModel {
             stream,
             new Event(timeMs, site, values),
             new Projection(known),
-            hasSeqs ? seqs.code(site, timeMs, given.seq()) : Statement.Push.NO_SEQ,
+            seqs.code(site, timeMs, given.seq()),
             (int) steady.code(COPIES, given.copies()));
     wasFresh = nowMs - timeMs <= OLD_MS;
     return before;

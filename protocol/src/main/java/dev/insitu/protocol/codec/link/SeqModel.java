@@ -8,8 +8,8 @@ import java.util.HashMap;
 import java.util.Map;
 
 /**
- * Codes the numbers of events, from link format 20 on. A site saves at a fairly even rate, so each
- * number is predicted from its event's time, and only the error is sent.
+ * Codes the numbers of events. A site saves at a fairly even rate, so each number is predicted from
+ * its event's time, and only the error is sent.
  */
 final class SeqModel {
   // These bound what a peer can make this end remember.

@@ -4,7 +4,6 @@ import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -85,7 +84,6 @@ final class StatementModel extends BatchModel<Statement> {
   private final NumberModel watermarks;
   private final FlagModel isViolation;
   private final NumberModel violations;
-  private final boolean hasRanges;
   private final NumberModel ranges;
   private int lastRule;
   private long closedBeat;
@@ -108,7 +106,6 @@ final class StatementModel extends BatchModel<Statement> {
     this.watermarks = new NumberModel(coder, 3);
     this.isViolation = new FlagModel(coder, FIELDS);
     this.violations = new NumberModel(coder, FIELDS);
-    this.hasRanges = coder.format() >= FeatureLevel.V10.linkFormat();
     this.ranges = new NumberModel(coder, 2);
     this.rules = new NumberModel(coder, 2 * FIELDS * LANE_CONTEXTS);
   }
@@ -208,7 +205,7 @@ final class StatementModel extends BatchModel<Statement> {
         rule(Field.SURVEY, lane, survey.rule()),
         sizes.list(
             Field.SURVEY.ordinal(), survey.levels(), 0, one -> level(Field.SURVEY, lane, one)),
-        hasRanges ? ranges.list(0, survey.ranges(), BLANK_RANGE, this::range) : List.of());
+        ranges.list(0, survey.ranges(), BLANK_RANGE, this::range));
   }
 
   private ColumnRange range(ColumnRange given) {

@@ -10,9 +10,9 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Frames the messages of a link within one location, from link format 17 on. A gateway passes most
- * statements on to its teammates, and there bytes are free while coding them is not. So a relayed
- * share is coded without its statements, which follow it plain.
+ * Frames the messages of a link within one location. A gateway passes most statements on to its
+ * teammates, and there bytes are free while coding them is not. So a relayed share is coded without
+ * its statements, which follow it plain.
  */
 public final class TeamBundles {
   /** Statements that take more than this are coded after all, so that they still fit a frame. */

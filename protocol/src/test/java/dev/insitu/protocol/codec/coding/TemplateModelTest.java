@@ -2,7 +2,7 @@ package dev.insitu.protocol.codec.coding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.link.LinkEncoder;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.function.Supplier;
@@ -23,8 +23,7 @@ class TemplateModelTest {
                     385_900_000_000L + dice.nextInt(1 << 20),
                     385_100_000_000L + dice.nextInt(1 << 20));
 
-    assertThat(bytesEach(FeatureLevel.V10, pairs)).isLessThan(5.8);
-    assertThat(bytesEach(FeatureLevel.V9, pairs)).isGreaterThan(10);
+    assertThat(bytesEach(pairs)).isLessThan(5.8);
   }
 
   @Test
@@ -34,7 +33,6 @@ class TemplateModelTest {
 
     assertThat(
             bytesEach(
-                FeatureLevel.V10,
                 () ->
                     dice.ints(dice.nextInt(9), 0, pieces.size())
                         .mapToObj(pieces::get)
@@ -42,9 +40,9 @@ class TemplateModelTest {
         .isPositive();
   }
 
-  private static double bytesEach(FeatureLevel level, Supplier<String> texts) {
-    RangeEncoder encoder = new RangeEncoder(level.linkFormat());
-    RangeDecoder decoder = new RangeDecoder(level.linkFormat());
+  private static double bytesEach(Supplier<String> texts) {
+    RangeEncoder encoder = new RangeEncoder(LinkEncoder.VERSION);
+    RangeDecoder decoder = new RangeDecoder(LinkEncoder.VERSION);
     TextModel sent = new TextModel(encoder, 1);
     TextModel received = new TextModel(decoder, 1);
     double total = 0;
