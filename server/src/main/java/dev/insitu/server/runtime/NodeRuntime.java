@@ -11,6 +11,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.connectors.ConnectorRunner;
 import dev.insitu.connectors.NativeCodecs;
 import dev.insitu.host.Build;
+import dev.insitu.host.NativeFolder;
 import dev.insitu.host.Reloaded;
 import dev.insitu.host.clock.ClockCheckpointer;
 import dev.insitu.host.clock.ClockFile;
@@ -91,6 +92,7 @@ public final class NodeRuntime implements AutoCloseable {
   public NodeRuntime(NodeConfig config, Clock wall) throws IOException {
     this.config = config;
     this.topology = config.topology();
+    NativeFolder.require(config.data());
     this.script = FoundingScript.read(config.rules());
     this.rulesFileCheck = new RulesFileCheck(config.rules(), script, metrics);
     this.machine = new MachineClocks(wall);
@@ -158,7 +160,9 @@ public final class NodeRuntime implements AutoCloseable {
     }
     metrics.describe(config.name(), links, log);
     metrics.describe(links.distant().byRule(), role::catalog);
-    NativeCodecs.unpackInto(config.data().resolve("scratch-codecs"));
+    if (NativeFolder.runsCode(config.data())) {
+      NativeCodecs.unpackInto(config.data().resolve("scratch-codecs"));
+    }
     connectorRunner =
         new ConnectorRunner(role.connectors(), this::leadsLog, this::nowMs, metrics.registry());
     InetSocketAddress address = config.listen().http().resolve();

@@ -1,6 +1,7 @@
 package dev.insitu.server.runtime;
 
 import dev.insitu.host.Folders;
+import dev.insitu.host.NativeFolder;
 import dev.insitu.replication.disk.DamagedFileException;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -20,12 +21,25 @@ import org.rocksdb.SstFileReader;
 
 /** What a node's RocksDB stores have in common. */
 public final class RocksDbFiles {
+  private static boolean isLoaded;
+
   private RocksDbFiles() {}
 
   /** By default each start would leave a copy of the library in the system's temporary folder. */
-  public static void loadLibrary(Path folder) throws IOException {
-    NativeLibraryLoader.getInstance().loadLibrary(folder.toString());
-    RocksDB.loadLibrary();
+  public static synchronized void loadLibrary(Path folder) throws IOException {
+    if (isLoaded) {
+      return;
+    }
+    Path target = NativeFolder.runsCode(folder) ? folder : Files.createTempDirectory("insitu");
+    try {
+      NativeLibraryLoader.getInstance().loadLibrary(target.toString());
+      RocksDB.loadLibrary();
+      isLoaded = true;
+    } finally {
+      if (!target.equals(folder)) {
+        Folders.delete(target);
+      }
+    }
   }
 
   /**
