@@ -88,6 +88,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 ## Bugs
 
+- [Rules that meant something else than their authors did](functions-at-their-edges.md): negative counts, phone numbers, dead tests and equal times.
 One file for each bug: how it showed, its cause, the fix, its test and its cost. A file also says what is left of its bug.
 
 **Lost data**

@@ -16,6 +16,12 @@
       <artifactId>antlr4-runtime</artifactId>
       <version>4.13.2</version>
     </dependency>
+    <!-- Its numbering plans decide keys, so nodes must agree on them: a new version needs a feature level. -->
+    <dependency>
+      <groupId>com.googlecode.libphonenumber</groupId>
+      <artifactId>libphonenumber</artifactId>
+      <version>9.0.43</version>
+    </dependency>
     <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer-junit</artifactId>

@@ -49,7 +49,9 @@ public record RulesText(Path file, String text) {
 
   private <T> T parse(Supplier<T> parser) {
     try {
-      return parser.get();
+      T parsed = parser.get();
+      Script.checkWritten(text);
+      return parsed;
     } catch (RuleException mistake) {
       throw new ConfigException(file, mistake);
     }

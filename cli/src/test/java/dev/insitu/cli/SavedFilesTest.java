@@ -120,6 +120,7 @@ class SavedFilesTest {
   @CsvSource({
     "\"\",an empty text",
     "DE ,spaces around",
+    "D\u202aE,invisible U+202A",
     "NULL,only an empty cell",
     "3.85911E+11,rounded",
     "hr,alike"
@@ -129,6 +130,39 @@ class SavedFilesTest {
 
     assertThat(run("reference", CLEAN.replace("DE", cell)).err())
         .contains("warning", "line 3: country", doubt);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "38591000001, true",
+    "091 000 001, true",
+    "0038591000001, true",
+    "+38691000001, false"
+  })
+  void soDoTwoSpellingsOfAPhoneNumber(String other, boolean isWarnedOf) throws IOException {
+    String trace = HEADER + FIRST.replace("c-1", "+38591000001") + FIRST.replace("c-1", other);
+
+    assertThat(run("reference", trace).err().contains("one phone number")).isEqualTo(isWarnedOf);
+  }
+
+  @Test
+  void equalTimesThatDecideAPatternAreToldOf() throws IOException {
+    String rules =
+        """
+        CREATE STREAM sessions (status TEXT);
+        CREATE RULE open ON sessions WITHIN 1 MINUTE PATTERN (start NOT stop)
+        DEFINE start AS status = 'start', stop AS status = 'stop' SETTLE 5 SECONDS;
+        """;
+    Run run =
+        insitu(
+            "reference",
+            "--rules",
+            Files.writeString(folder.resolve("rules.sql"), rules),
+            Files.writeString(
+                folder.resolve("trace.csv"), "time,site,status\n0,s0,start\n0,s0,stop\n"));
+
+    assertThat(run.err()).contains("open: Warning: equal times", "at 1 instant");
+    assertThat(run.out()).contains("\"steps\":[\"start\",\"NOT stop (same time)\"]");
   }
 
   @Test

@@ -2,10 +2,13 @@ package dev.insitu.reference;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Ties;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Finds one rule's matches in a stream of events in time order, holding about a window of them. */
 public final class Matcher {
@@ -14,6 +17,12 @@ public final class Matcher {
   private final Consumer<Match> matches;
   private final Map<String, SlidingWindow> windows = new HashMap<>();
   private final Map<String, Long> alertedMs = new HashMap<>();
+
+  private final @Nullable Ties ties;
+  private final Ties.Tally tied = new Ties.Tally();
+
+  /** Of the keys that have an event at this instant. */
+  private Map<String, Ties.Watch> watches = new HashMap<>();
 
   private record Open(String key, SlidingWindow window, long endMs) {}
 
@@ -27,6 +36,7 @@ public final class Matcher {
     this.reference = reference;
     this.rule = reference.rule();
     this.matches = matches;
+    this.ties = Ties.of(rule).orElse(null);
   }
 
   public void accept(long seq, Event event) {
@@ -34,6 +44,9 @@ public final class Matcher {
     if (reference.isRelevant(event)) {
       String key = rule.keyOf(event);
       SlidingWindow window = windows.computeIfAbsent(key, unused -> new SlidingWindow(reference));
+      if (ties != null && watches.computeIfAbsent(key, unused -> ties.watch()).isTiedBy(event)) {
+        tied.add(key, nowMs);
+      }
       window.add(seq, event);
       window.endAt(nowMs);
       if (window.madeMs != nowMs && reference.model.makesWindow(event)) {
@@ -51,8 +64,14 @@ public final class Matcher {
     if (timeMs > nowMs) {
       judgeBefore(timeMs);
       nowMs = timeMs;
+      watches = watches.isEmpty() ? watches : new HashMap<>();
       sweep();
     }
+  }
+
+  /** What the rule's author should know about the events so far, after the rule's name. */
+  Optional<String> warning() {
+    return tied.warning().map(words -> rule.name() + ": " + words);
   }
 
   /** Judges the windows that are left, after the last event. */

@@ -47,6 +47,11 @@ public final class RulebookMatcher {
     return savedBySite.keySet();
   }
 
+  /** What the rules' authors should know about the events, once it has finished. */
+  public List<String> warnings() {
+    return workers.stream().flatMap(worker -> worker.matcher().warning().stream()).toList();
+  }
+
   /** For rules that are all on one stream. */
   public void accept(Event event) {
     accept(new StreamEvent(workers.get(0).stream(), event));

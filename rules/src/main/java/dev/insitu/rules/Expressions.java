@@ -41,9 +41,13 @@ public final class Expressions {
     Call call = (Call) operand;
     Value first = evaluate(call.arguments().get(0), row);
     Value last = call.arguments().size() == 1 ? first : evaluate(call.arguments().get(1), row);
-    return first instanceof Value.Absent || last instanceof Value.Absent
-        ? Value.ABSENT
-        : call.function().apply(first, last);
+    if (first instanceof Value.Absent || last instanceof Value.Absent) {
+      return Value.ABSENT;
+    } else if (call.arguments().size() < 3) {
+      return call.function().apply(first, last);
+    }
+    Value third = evaluate(call.arguments().get(2), row);
+    return third instanceof Value.Absent ? third : call.function().apply(first, last, third);
   }
 
   /** The call, or its result if all arguments are constants. */
@@ -150,15 +154,42 @@ public final class Expressions {
     }
     long size = leaves(call).mapToLong(Expressions::size).sum();
     long units = call.function().units * Math.max(2, size * size / 2);
-    if (call.function() == ScalarFunction.LIKE
+    if (call.function() == ScalarFunction.E164) {
+      // It reads only short texts, however they were made.
+      units = 2L * call.function().units;
+    } else if (call.function() == ScalarFunction.LIKE
         && call.arguments().get(1) instanceof Literal literal
         && literal.value() instanceof Value.Text pattern) {
       units += (long) UNITS_A_PATTERN_CHARACTER * pattern.text().length();
     }
+    units *= growth(call);
     for (Operand argument : call.arguments()) {
       units += units(argument);
     }
     return (int) Math.min(units, 2 * WorkBudget.UNITS_PER_MILLISECOND);
+  }
+
+  /** How many times longer than its leaves a text can be, since REPLACE has lengthened it. */
+  public static long growth(Operand operand) {
+    if (operand instanceof Predicate.Case choice) {
+      return Math.max(growth(choice.then()), growth(choice.otherwise()));
+    }
+    if (!(operand instanceof Call call)) {
+      return 1;
+    }
+    long most = 1;
+    for (Operand argument : call.arguments()) {
+      most = Math.max(most, growth(argument));
+    }
+    if (call.function() != ScalarFunction.REPLACE) {
+      return most;
+    }
+    int sought = Math.max(1, lengthOf(call.arguments().get(1)));
+    return most * Math.max(1, (lengthOf(call.arguments().get(2)) + sought - 1) / sought);
+  }
+
+  private static int lengthOf(Operand constant) {
+    return ((Value.Text) ((Literal) constant).value()).text().length();
   }
 
   /** A long constant counts as several, also one that was worked out from many short ones. */

@@ -93,4 +93,9 @@ public interface Judge {
   default List<Role> match(List<Event> window, WorkBudget work) {
     return List.of();
   }
+
+  /** What an alert shows: the match, and events that spared it only {@linkplain Ties by a tie}. */
+  default List<Role> shown(List<Event> window, WorkBudget work) {
+    return match(window, work);
+  }
 }

@@ -2,7 +2,6 @@ package dev.insitu.rules;
 
 import static java.util.stream.Collectors.joining;
 
-import dev.insitu.rules.Predicate.Operator;
 import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
@@ -13,15 +12,63 @@ public final class RuleNotes {
 
   /** Whole sentences, for a person. */
   public static List<String> of(Rule rule) {
-    return Stream.concat(
-            Stream.concat(onFilters(rule), onSums(rule)),
-            predicates(rule.body()).flatMap(test -> onRanges(test, rule.stream())))
-        .distinct()
-        .toList();
+    return Stream.concat(warnings(rule), onSums(rule)).toList();
+  }
+
+  /** Those that probably show a mistake. */
+  public static Stream<String> warnings(Rule rule) {
+    return Stream.concat(onFilters(rule), onDeadTests(rule));
+  }
+
+  /** The warnings of tests that nothing passes. */
+  public static Stream<String> onDeadTests(Rule rule) {
+    DeadTests ofEvents =
+        new DeadTests(
+            it -> Expressions.text(it, rule.stream()), column -> DeadTests.Range.open(true));
+    Stream<String> ofTotals =
+        rule.body() instanceof Rule.Judged judged && judged.exact() instanceof Exact.Totals totals
+            ? onTotals(totals, rule.stream())
+            : Stream.empty();
+    return Stream.concat(predicates(rule.body()).flatMap(ofEvents::in), ofTotals).distinct();
+  }
+
+  private static Stream<String> onTotals(Exact.Totals totals, Schema stream) {
+    List<Schema.Column> columns =
+        totals.aggregations().stream()
+            .map(
+                it ->
+                    new Schema.Column("the " + it.kind().name().replace('_', ' '), Schema.Type.INT))
+            .toList();
+    Schema named = new Schema("totals", columns);
+    return new DeadTests(
+            it -> Expressions.text(it, named),
+            total -> rangeOf(totals.aggregations().get(total), stream))
+        .in(totals.test());
+  }
+
+  private static DeadTests.Range rangeOf(Aggregation total, Schema stream) {
+    if (total.kind() != Aggregation.Kind.COUNT && total.kind() != Aggregation.Kind.COUNT_DISTINCT) {
+      return DeadTests.Range.open(false);
+    }
+    return total.certain() && takesAll(total.filter(), stream)
+        ? new DeadTests.Range(
+            1,
+            Long.MAX_VALUE,
+            true,
+            "an event ends every window. To find a silence, end a pattern in NOT")
+        : new DeadTests.Range(0, Long.MAX_VALUE, true, "it is never negative");
+  }
+
+  private static boolean takesAll(Predicate filter, Schema stream) {
+    return filter instanceof Predicate.Always
+        || (filter instanceof Predicate.Not not
+            && not.operand() instanceof Predicate.IsNull test
+            && test.operand() instanceof Predicate.ColumnRef value
+            && (value.column() < 0 || stream.columns().get(value.column()).fallback() == null));
   }
 
   /** The one warning, if any, that the rule sends all or most of its events. */
-  public static Stream<String> onFilters(Rule rule) {
+  private static Stream<String> onFilters(Rule rule) {
     if (!(rule.body() instanceof Rule.Judged judged && judged.exact() instanceof Exact.Totals)) {
       return Stream.empty();
     }
@@ -54,36 +101,6 @@ public final class RuleNotes {
         "SUM adds up the positive amounts, so a negative %s never lowers it.".formatted(columns));
   }
 
-  /** Finds the two comparisons that a BETWEEN with its bounds in the wrong order becomes. */
-  private static Stream<String> onRanges(Predicate test, Schema stream) {
-    if (test instanceof Predicate.Not not) {
-      return onRanges(not.operand(), stream);
-    } else if (test instanceof Predicate.Or or) {
-      return Stream.concat(onRanges(or.left(), stream), onRanges(or.right(), stream));
-    } else if (test instanceof Predicate.And and) {
-      if (and.left() instanceof Predicate.Compare low
-          && and.right() instanceof Predicate.Compare high
-          && isEmptyRange(low, high)) {
-        return Stream.of(
-            ("Warning: %s is never in its range, since the lower bound is above the upper one."
-                    + " For a range that wraps around, join two comparisons with OR.")
-                .formatted(Expressions.text(low.left(), stream)));
-      }
-      return Stream.concat(onRanges(and.left(), stream), onRanges(and.right(), stream));
-    }
-    return Stream.empty();
-  }
-
-  private static boolean isEmptyRange(Predicate.Compare low, Predicate.Compare high) {
-    return low.left().equals(high.left())
-        && (low.operator() == Operator.GREATER_OR_EQUAL || low.operator() == Operator.GREATER)
-        && (high.operator() == Operator.LESS_OR_EQUAL || high.operator() == Operator.LESS)
-        && low.right() instanceof Predicate.Literal least
-        && high.right() instanceof Predicate.Literal most
-        && !(least.value() instanceof Value.Text)
-        && Numbers.compare(least.value(), most.value()) > 0;
-  }
-
   private static Stream<Rule.Demand> demands(Rule.Body body) {
     if (body instanceof Rule.Having having) {
       return having.demands().stream();
@@ -100,7 +117,13 @@ public final class RuleNotes {
       return Stream.concat(
           Stream.of(compound.where()), compound.goal().bounds().map(Rule.Bound::filter));
     } else if (body instanceof Rule.Judged judged) {
-      return Stream.concat(judged.exact().relevance().stream(), predicates(judged.envelope()));
+      if (judged.exact() instanceof Exact.Totals totals) {
+        return Stream.concat(
+            Stream.of(totals.where()), totals.aggregations().stream().map(Aggregation::filter));
+      }
+      Exact.Steps steps = (Exact.Steps) judged.exact();
+      return Stream.concat(
+          predicates(steps.sequence()), steps.absences().stream().map(it -> it.step().predicate()));
     }
     List<Rule.Step> steps =
         body instanceof Rule.Pattern pattern ? pattern.steps() : ((Rule.Sequence) body).steps();

@@ -4,7 +4,7 @@ import java.time.Instant;
 import java.time.ZoneId;
 import java.time.ZonedDateTime;
 
-/** The operators and functions of expressions. Each takes one or two values. */
+/** The operators and functions of expressions. Each takes one to three values. */
 public enum ScalarFunction {
   ADD("(%s + %s)", 20),
   SUBTRACT("(%s - %s)", 20),
@@ -16,6 +16,14 @@ public enum ScalarFunction {
   /** Not in the language: filters use it to count a large sum in coarser units. */
   CEILING("CEILING(%s)", 40),
   LEFT("LEFT(%s, %s)", 20),
+  RIGHT("RIGHT(%s, %s)", 20),
+  /** From a position, of which the first is 1. */
+  SUBSTRING("SUBSTRING(%s, %s, %s)", 20),
+  /** Takes the characters of the second text off both ends. */
+  TRIM("TRIM(%s, %s)", 40),
+  REPLACE("REPLACE(%s, %s, %s)", 40),
+  CONCAT("CONCAT(%s, %s)", 20),
+  E164("E164(%s, %s)", 5_000),
   LOWER("LOWER(%s)", 300),
   /** In Unicode characters. */
   LENGTH("LENGTH(%s)", 20),
@@ -25,7 +33,8 @@ public enum ScalarFunction {
   LIKE("(%s LIKE %s)", 200),
   HOUR("HOUR(%s, %s)", 60),
   /** From 1 for Sunday to 7 for Saturday. */
-  DAYOFWEEK("DAYOFWEEK(%s, %s)", 60);
+  DAYOFWEEK("DAYOFWEEK(%s, %s)", 60),
+  MONTH("MONTH(%s, %s)", 60);
 
   final String format;
 
@@ -53,18 +62,58 @@ public enum ScalarFunction {
       case SQRT -> Numbers.squareRoot(first);
       case CEILING -> Numbers.of(Numbers.ceiling(first));
       case LEFT -> new Value.Text(left(text(first), last));
+      case RIGHT -> new Value.Text(text(first).substring(startOfLast(text(first), last)));
+      case SUBSTRING, REPLACE -> throw new IllegalArgumentException(this + " takes three values");
+      case TRIM -> new Value.Text(trim(text(first), text(last)));
+      case CONCAT -> new Value.Text(text(first) + text(last));
+      case E164 -> PhoneNumbers.e164(text(first), text(last));
       case LOWER -> new Value.Text(LowerCase.of(text(first)));
       case LENGTH -> new Value.Int(text(first).codePointCount(0, text(first).length()));
       case AMONG -> new Value.Int(ListTest.isAmong(text(first), text(last)) ? 1 : 0);
       case LIKE -> new Value.Int(isLike(text(first), text(last)) ? 1 : 0);
-      case HOUR, DAYOFWEEK ->
+      case HOUR, DAYOFWEEK, MONTH ->
           first instanceof Value.Int time ? field(time.number(), text(last)) : Value.ABSENT;
     };
   }
 
+  /** The same for a function of three arguments. */
+  Value apply(Value first, Value second, Value third) {
+    String text = text(first);
+    if (this == REPLACE) {
+      return text(second).isEmpty()
+          ? first
+          : new Value.Text(text.replace(text(second), text(third)));
+    }
+    Value skipped = Numbers.add(second, new Value.Int(1), -1);
+    String head = left(text, Numbers.add(skipped, third, 1));
+    return new Value.Text(head.substring(left(head, skipped).length()));
+  }
+
+  private static int startOfLast(String text, Value count) {
+    int length = text.codePointCount(0, text.length());
+    return text.offsetByCodePoints(0, length - (int) Numbers.amount(count, length));
+  }
+
+  private static String trim(String text, String unwanted) {
+    int from = 0;
+    int until = text.length();
+    while (from < until && unwanted.indexOf(text.codePointAt(from)) >= 0) {
+      from += Character.charCount(text.codePointAt(from));
+    }
+    while (from < until && unwanted.indexOf(text.codePointBefore(until)) >= 0) {
+      until -= Character.charCount(text.codePointBefore(until));
+    }
+    return text.substring(from, until);
+  }
+
   private Value field(long epochMs, String zone) {
     ZonedDateTime local = Instant.ofEpochMilli(epochMs).atZone(ZoneId.of(zone));
-    return new Value.Int(this == HOUR ? local.getHour() : local.getDayOfWeek().getValue() % 7 + 1);
+    return new Value.Int(
+        switch (this) {
+          case HOUR -> local.getHour();
+          case MONTH -> local.getMonthValue();
+          default -> local.getDayOfWeek().getValue() % 7 + 1;
+        });
   }
 
   private static String left(String text, Value count) {

@@ -57,6 +57,19 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
     return ScriptReader.storedStream(text);
   }
 
+  /**
+   * Throws a {@link RuleException} if statements that parse have what only stored rules may. Call
+   * it for each text that a user has just written.
+   */
+  public static void checkWritten(String text) {
+    ScriptReader.checkWritten(text);
+  }
+
+  /** The functions of a rule that nodes below feature level 15 lack. */
+  public static List<String> functionsOfLevel15(Rule rule) {
+    return ScriptReader.functionsOfLevel15(Shadow.plainText(rule.text()));
+  }
+
   /** Whether a rule could name a list so. */
   public static boolean isListName(String name) {
     return ScriptReader.isListName(name);

@@ -41,6 +41,8 @@ class FunctionPriceTest {
         "shop LIKE '%aaaaaaaab%'",
         "shop LIKE 'a%'",
         "LEFT(shop, n) = 'a'",
+        "REPLACE(shop, 'a', 'bb') = 'a'",
+        "TRIM(shop) = 'a'",
         "shop IN ('a', 'b')"
       })
   void aLongTextCostsMore(String test) {

@@ -76,5 +76,8 @@ final class BacktestJson {
     Json.writeNames(json, "unheard", report.unheard());
     json.writeNumberField("skipped", report.counts().skipped());
     Json.writeNames(json, "skipped_keys", report.counts().skippedKeys());
+    if (!report.counts().warnings().isEmpty()) {
+      Json.writeNames(json, "warnings", report.counts().warnings());
+    }
   }
 }

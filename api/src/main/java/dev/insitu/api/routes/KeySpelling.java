@@ -101,6 +101,9 @@ public final class KeySpelling {
 
   private static Value value(PartitionKey.Part part, String text) {
     if (part.type() == Schema.Type.TEXT) {
+      if (!mayBeAppliedAgain(part.value())) {
+        return new Value.Text(text);
+      }
       Predicate.Literal written = new Predicate.Literal(new Value.Text(text));
       // Only a text that was copied from an alert has been through LOWER already.
       boolean isKey = folded(part.value(), written, true).equals(written);
@@ -109,7 +112,24 @@ public final class KeySpelling {
     return part.type() == Schema.Type.BOOLEAN ? truth(text) : number(text, part.scale());
   }
 
-  /** Puts the text through the LOWER and the LEFT that the rule puts an event's text through. */
+  /** Whether the expression leaves its own results as they are, as those of alerts must stay. */
+  private static boolean mayBeAppliedAgain(Predicate.Operand operand) {
+    if (!(operand instanceof Predicate.Call call)) {
+      return true;
+    }
+    return switch (call.function()) {
+      case RIGHT, TRIM, E164 -> !(call.arguments().get(0) instanceof Predicate.Call);
+      default -> isOnlyCutOrLowered(call);
+    };
+  }
+
+  private static boolean isOnlyCutOrLowered(Predicate.Operand operand) {
+    return !(operand instanceof Predicate.Call call)
+        || ((call.function() == ScalarFunction.LEFT || call.function() == ScalarFunction.LOWER)
+            && isOnlyCutOrLowered(call.arguments().get(0)));
+  }
+
+  /** Puts the text through the functions that the rule puts an event's text through. */
   private static Predicate.Literal folded(
       Predicate.Operand operand, Predicate.Literal text, boolean lowered) {
     if (!(operand instanceof Predicate.Call call)) {
@@ -123,6 +143,7 @@ public final class KeySpelling {
             lowered);
     arguments[0] = inner;
     return Expressions.call(call.function(), arguments) instanceof Predicate.Literal result
+            && result.value() instanceof Value.Text
         ? result
         : inner;
   }

@@ -12,6 +12,7 @@ import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.ingest.Json;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.proto.ChangeSetId;
@@ -32,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Lists and changes rules, and gives their verdict on one key. */
 final class RuleRoutes {
@@ -173,7 +175,8 @@ final class RuleRoutes {
         .catchUp()
         .thenComposeAsync(
             current -> {
-              Rule rule = parse(coordinator, text);
+              Rule rule =
+                  parse(coordinator, text, request.header("Restores-Change-At").isPresent());
               if (!rule.name().equals(name)) {
                 throw Problem.badRequest(
                     "the text creates " + rule.name() + ", but the path names " + name);
@@ -184,6 +187,7 @@ final class RuleRoutes {
 
   static CompletableFuture<Reply> put(
       CoordinatorApi coordinator, Rule rule, CoordinatorApi.Asked asked) {
+    String warning = RuleNotes.warnings(rule).collect(Collectors.joining(" "));
     return coordinator
         .putRule(rule, asked)
         .thenApply(
@@ -195,7 +199,7 @@ final class RuleRoutes {
                     writeName(json, rule.name());
                     json.writeNumberField("version", version);
                     json.writeStringField("etag", tag);
-                    for (String warning : RuleNotes.onFilters(rule).toList()) {
+                    if (!warning.isEmpty()) {
                       json.writeStringField("warning", warning);
                     }
                   });
@@ -236,10 +240,27 @@ final class RuleRoutes {
   }
 
   static Rule parse(CoordinatorApi coordinator, byte[] text) {
-    return parse(
-        text,
-        statement ->
-            Script.parseRule(statement, StreamRoutes.known(coordinator), coordinator.listNames()));
+    return parse(coordinator, text, false);
+  }
+
+  private static Rule parse(CoordinatorApi coordinator, byte[] text, boolean isRestored) {
+    Rule rule =
+        parse(
+            text,
+            statement -> {
+              Rule parsed =
+                  Script.parseRule(
+                      statement, StreamRoutes.known(coordinator), coordinator.listNames());
+              if (!isRestored) {
+                Script.checkWritten(statement);
+              }
+              return parsed;
+            });
+    List<String> functions = Script.functionsOfLevel15(rule);
+    if (!functions.isEmpty()) {
+      coordinator.requireLevel(FeatureLevel.V15, "rules with " + String.join(" and ", functions));
+    }
+    return rule;
   }
 
   /** Reads one statement, and answers a mistake with its place. */

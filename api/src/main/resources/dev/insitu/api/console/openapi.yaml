@@ -1034,6 +1034,7 @@ components:
             unheard: {$ref: "#/components/schemas/Names"}
             skipped: {type: integer, description: How many keys were too large to judge.}
             skipped_keys: {$ref: "#/components/schemas/Names"}
+            warnings: {type: array, items: {type: string}, description: "Tests that nothing passes, and equal times that may have decided a pattern."}
             live_bytes_per_second: {type: number, description: A rough estimate of what the rule would send.}
             central_bytes_per_second: {type: number, description: The same if all its relevant events were sent.}
             backtest_bytes: {type: integer}

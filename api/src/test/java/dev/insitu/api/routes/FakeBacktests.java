@@ -27,7 +27,7 @@ final class FakeBacktests implements BacktestsApi {
     var sweep =
         new BacktestReport.Sweep(
             "COUNT(*) >=", List.of(new BacktestReport.Point(BigDecimal.TEN, 2, true)));
-    var counts = new BacktestReport.Counts(2, 1, 0, List.of(), List.of(sweep));
+    var counts = new BacktestReport.Counts(2, 1, 0, List.of(), List.of(sweep), List.of());
     var report =
         new BacktestReport(
             0.5,

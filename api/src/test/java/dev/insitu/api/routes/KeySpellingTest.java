@@ -24,7 +24,18 @@ class KeySpellingTest {
       Script.parseStream("CREATE STREAM sales (shop TEXT, price DECIMAL(5, 2))");
 
   @ParameterizedTest
-  @ValueSource(strings = {"shop", "LOWER(shop)", "LOWER(LEFT(shop, 3))", "LEFT(LOWER(shop), 3)"})
+  @ValueSource(
+      strings = {
+        "shop",
+        "SUBSTRING(shop, 2)",
+        "CONCAT('x', shop)",
+        "RIGHT(shop, 2)",
+        "RIGHT(LEFT(shop, LENGTH(shop) - 1), 9)",
+        "LEFT(shop, LENGTH(shop) - 1)",
+        "LOWER(shop)",
+        "LOWER(LEFT(shop, 3))",
+        "LEFT(LOWER(shop), 3)"
+      })
   void aKeyAsItsAlertNamesItIsLeftAsItIs(String partition) {
     Rule rule = rule(partition);
     for (String shop : List.of("İstanbul", "İİİİ", "i\u0307zmir", "ΟΔΟΣ", "ΑΣ ΑΣ")) {
@@ -43,6 +54,14 @@ class KeySpellingTest {
 
       assertThat(KeySpelling.of(rule.key(), shop)).isEqualTo(rule.keyOf(event));
     }
+  }
+
+  @Test
+  void aPhoneNumberMeansItsKeyInAnyForm() {
+    Rule rule = rule("E164(shop, 'HR')");
+
+    assertThat(KeySpelling.of(rule.key(), "091 234 5678")).isEqualTo("+385912345678");
+    assertThat(KeySpelling.of(rule.key(), "nobody")).isEqualTo("nobody");
   }
 
   @Test

@@ -19,9 +19,12 @@ import dev.insitu.reference.Match;
 import dev.insitu.reference.RulebookMatcher;
 import dev.insitu.reference.trace.Trace;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleNotes;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.WorkBudget;
 import java.io.IOException;
+import java.io.PrintWriter;
 import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.channels.Channels;
@@ -110,7 +113,12 @@ public final class ReferenceCommand implements Callable<Integer> {
       }
       matcher.finish();
     }
-    RulesFile.warnOfAbsentSites(script, matcher.sites(), command.commandLine().getErr());
+    PrintWriter err = command.commandLine().getErr();
+    RulesFile.warnOfAbsentSites(script, matcher.sites(), err);
+    for (Rule rule : script.rules()) {
+      RuleNotes.onDeadTests(rule).forEach(warning -> err.println(rule.name() + ": " + warning));
+    }
+    matcher.warnings().forEach(err::println);
     return "%,d events, %,d alerts".formatted(events, alerts);
   }
 

@@ -47,6 +47,7 @@ final class BacktestPrinter {
               .formatted(100 * share, reason));
     }
     printOmissions(output, result);
+    result.path("warnings").forEach(warning -> output.line(warning.asText()));
     printThresholds(output, result.get("thresholds"));
     printAlerts(output, outcome.get("records"), result.get("alerts").asLong());
     output.line("");

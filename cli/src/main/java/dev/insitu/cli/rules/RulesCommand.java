@@ -91,8 +91,7 @@ public final class RulesCommand {
     List<JsonNode> puts = update.put(rules);
     rules.forEach(
         rule ->
-            RuleNotes.onFilters(rule)
-                .forEach(warning -> output.note(rule.name() + ": " + warning)));
+            RuleNotes.warnings(rule).forEach(warning -> output.note(rule.name() + ": " + warning)));
     boolean allLive = true;
     for (int i = 0; i < puts.size(); i++) {
       JsonNode put = puts.get(i);

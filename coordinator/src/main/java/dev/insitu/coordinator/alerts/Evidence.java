@@ -61,7 +61,7 @@ public final class Evidence {
   public static Shown selectFromWhole(
       LaneRule rule, List<Command.Exhibit> window, WorkBudget work) {
     List<Judge.Role> match =
-        rule.judge().match(PagedList.map(window, Command.Exhibit::event), work);
+        rule.judge().shown(PagedList.map(window, Command.Exhibit::event), work);
     return match.isEmpty() ? select(rule, window, work) : ofMatch(match, window::get);
   }
 

@@ -33,7 +33,12 @@ public record BacktestReport(
    * @param skippedKeys the first of those
    */
   public record Counts(
-      long alerts, long keys, long skipped, List<String> skippedKeys, List<Sweep> sweeps) {}
+      long alerts,
+      long keys,
+      long skipped,
+      List<String> skippedKeys,
+      List<Sweep> sweeps,
+      List<String> warnings) {}
 
   /** How the alerts move with one number of the rule. */
   public record Sweep(String of, List<Point> points) {}

@@ -7,6 +7,8 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleNotes;
+import dev.insitu.rules.Ties;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Cost;
 import dev.insitu.rules.syntax.Variants;
@@ -20,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Finds the alerts of one key after another, under a rule and under each of its variants. */
 final class KeyJudge {
@@ -44,6 +47,8 @@ final class KeyJudge {
   private final BooleanSupplier isStopped;
   private final Map<Variants.Setting, Variant> counted = new IdentityHashMap<>();
   private final List<String> skippedKeys = new ArrayList<>();
+  private final Optional<Ties> ties;
+  private final Ties.Tally tied = new Ties.Tally();
   private long skipped;
   private long alerts;
   private long alertedKeys;
@@ -75,6 +80,7 @@ final class KeyJudge {
             .reduce(Cost.windowBytes(spec.rule()), Math::max);
     this.isStopped = isStopped;
     compiled = LaneRule.alone(spec.rule());
+    ties = Ties.of(spec.rule());
     loosest = Judge.of(variants.loosest());
     variants.dials().stream()
         .flatMap(dial -> dial.settings().stream())
@@ -93,6 +99,7 @@ final class KeyJudge {
    *     nothing.
    */
   void judge(String key, List<Command.Exhibit> events, List<String> unheard) {
+    ties.map(Ties::watch).ifPresent(watch -> noteTies(key, events, watch));
     KeyWindows windows = new KeyWindows(events, spec);
     Optional<IntList> near = matches(windows, loosest);
     if (near.filter(IntList::isEmpty).isPresent()) {
@@ -123,6 +130,14 @@ final class KeyJudge {
     alerts += matches.size();
     alertedKeys += matches.isEmpty() ? 0 : 1;
     nearEvents += windows.eventsIn(near.orElse(matches));
+  }
+
+  private void noteTies(String key, List<Command.Exhibit> events, Ties.Watch watch) {
+    for (Command.Exhibit exhibit : events) {
+      if (watch.isTiedBy(exhibit.event())) {
+        tied.add(key, exhibit.event().time());
+      }
+    }
   }
 
   /** Notes a key that has too many events to be judged. */
@@ -196,7 +211,9 @@ final class KeyJudge {
       }
       sweeps.add(new BacktestReport.Sweep(dial.of(), points));
     }
+    List<String> warnings =
+        Stream.concat(RuleNotes.onDeadTests(spec.rule()), tied.warning().stream()).toList();
     return new BacktestReport.Counts(
-        alerts, alertedKeys, skipped, List.copyOf(skippedKeys), sweeps);
+        alerts, alertedKeys, skipped, List.copyOf(skippedKeys), sweeps, warnings);
   }
 }

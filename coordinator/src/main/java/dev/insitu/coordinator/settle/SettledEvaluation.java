@@ -227,7 +227,7 @@ public final class SettledEvaluation {
 
   /** Null if the sites must first send some of the events again, in full. */
   private Evidence.@Nullable Shown evidenceAmong(List<PushedEvent> counted, long asOfMs) {
-    List<Judge.Role> match = member.judge().match(PushedEvent.events(counted), work);
+    List<Judge.Role> match = member.judge().shown(PushedEvent.events(counted), work);
     List<PushedEvent> full = PagedList.filter(counted, PushedEvent::isExhibit);
     List<PushedEvent> wanted = match.stream().map(role -> counted.get(role.position())).toList();
     if (match.isEmpty() && full.size() < ENOUGH_EXHIBITS) {

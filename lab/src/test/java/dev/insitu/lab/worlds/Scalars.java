@@ -55,6 +55,9 @@ final class Scalars {
       case SQRT -> top(x).signum() < 0 ? Value.ABSENT : root(x);
       case CEILING -> throw new AssertionError("no rule can name it");
       case LEFT -> new Value.Text(text(x).replaceAll("^(.{0," + top(y) + "}).*", "$1"));
+      case RIGHT, SUBSTRING, TRIM, REPLACE, CONCAT, E164 ->
+          throw new AssertionError("no random rule has it");
+      case MONTH -> new Value.Int(((Value.Int) field(x, y, Calendar.MONTH)).number() + 1);
       case LOWER -> new Value.Text(text(x).toLowerCase(Locale.ROOT));
       case LENGTH -> new Value.Int(text(x).codePoints().count());
       case AMONG -> y; // Each world has the answer in the hidden column.

@@ -8,6 +8,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
@@ -26,6 +27,15 @@ final class TextDoubts {
   private static final int MOST_ROWS_OF_NAMES = 100_000;
   private static final int FEW_TEXTS = 1_000;
 
+  /** Characters that show as nothing. Some scripts need them, but no text of ASCII does. */
+  private static final Pattern INVISIBLE = Pattern.compile("[\\p{Cc}\\p{Cf}&&[^\\t\\r\\n]]");
+
+  private static final Pattern PHONE_NUMBER = Pattern.compile("\\+?[0-9 ()/-]{8,24}");
+
+  /** Two spellings of a phone number end in at least so many equal digits. */
+  private static final int PHONE_DIGITS = 8;
+
+  private final Map<String, String> byLastDigits = new HashMap<>();
   private final Set<String> texts = new HashSet<>();
   private final Map<String, String> byFolded = new HashMap<>();
   private boolean done;
@@ -41,23 +51,61 @@ final class TextDoubts {
     if (done) {
       texts.clear();
       byFolded.clear();
+      byLastDigits.clear();
     }
     return doubt;
   }
 
   private Optional<String> doubtOf(String text) {
     String plain = Normalizer.normalize(text, Normalizer.Form.NFKC);
-    String folded = plain.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
+    Matcher invisible = INVISIBLE.matcher(plain);
+    String visible = invisible.replaceAll("");
+    String folded = visible.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
     if (text.isEmpty()) {
       return Optional.of("is an empty text, as it is quoted; a missing value has no quotes");
     } else if (!plain.equals(plain.strip())) {
       return Optional.of("has spaces around it, which count as part of the text");
+    } else if (invisible.find(0) && visible.chars().allMatch(letter -> letter < 0x80)) {
+      return Optional.of(
+          "has the invisible U+%04X, which counts as part of the text"
+              .formatted(invisible.group().codePointAt(0)));
     } else if (WORDS_FOR_MISSING.contains(folded)) {
       return Optional.of("is read as a text; only an empty cell is a missing value");
     } else if (ROUNDED_DIGITS.matcher(text).matches()) {
       return Optional.of("looks like digits that a spreadsheet has rounded, so keys may merge");
     }
     return Optional.ofNullable(byFolded.putIfAbsent(folded, text))
-        .map(other -> "and " + BadValue.quote(other) + " look alike, but are different texts");
+        .map(other -> "and " + BadValue.quote(other) + " look alike, but are different texts")
+        .or(() -> otherSpellingOfNumber(text));
+  }
+
+  private Optional<String> otherSpellingOfNumber(String text) {
+    String digits = PHONE_NUMBER.matcher(text).matches() ? digitsOf(text) : "";
+    if (digits.length() < PHONE_DIGITS) {
+      return Optional.empty();
+    }
+    return Optional.ofNullable(
+            byLastDigits.putIfAbsent(digits.substring(digits.length() - PHONE_DIGITS), text))
+        .filter(
+            other ->
+                digitsOf(other).equals(digits)
+                    || isLocalFormOf(text, other)
+                    || isLocalFormOf(other, text))
+        .map(
+            other ->
+                "and "
+                    + BadValue.quote(other)
+                    + " look like one phone number, but are different texts; E164 makes them one");
+  }
+
+  private static boolean isLocalFormOf(String local, String full) {
+    return !local.startsWith("+")
+        && (full.startsWith("+") || local.startsWith("0"))
+        && digitsOf(full).endsWith(digitsOf(local))
+        && digitsOf(full).length() <= digitsOf(local).length() + 3;
+  }
+
+  private static String digitsOf(String number) {
+    return number.replaceAll("[^0-9]", "").replaceFirst("^0+", "");
   }
 }

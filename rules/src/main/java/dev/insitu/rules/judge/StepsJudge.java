@@ -6,6 +6,7 @@ import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Judge;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Ties;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Condition;
 import dev.insitu.rules.probability.Threshold;
@@ -15,6 +16,7 @@ import java.util.BitSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,10 @@ public final class StepsJudge implements Judge {
   private final Ways ways;
   private final List<Condition> predicates;
   private final Threshold threshold;
+  private final Rule rule;
+
+  /** It is compiled for the first alert, which sites never raise. */
+  private volatile @Nullable Ties ties;
 
   /** The envelope, if it is all that the pattern asks for. */
   private final @Nullable Judge plain;
@@ -44,6 +50,7 @@ public final class StepsJudge implements Judge {
     ways = new Ways(rule, new Predicate.Always(), List.of(), graph.predicates);
     predicates = graph.predicates.stream().map(it -> Condition.of(it, true)).toList();
     threshold = Threshold.of(rule);
+    this.rule = rule;
     plain = body.isPlain() ? Judge.of(rule.envelope()) : null;
     triesEachStart =
         body.endsInAbsence()
@@ -238,6 +245,17 @@ public final class StepsJudge implements Judge {
         .reduce(StepsJudge::likelier)
         .map(Path::roles)
         .orElse(List.of());
+  }
+
+  @Override
+  public List<Judge.Role> shown(List<Event> window, WorkBudget work) {
+    List<Judge.Role> match = match(window, work);
+    if (!body.strict() && body.absences().isEmpty()) {
+      return match;
+    }
+    Ties known = Objects.requireNonNullElseGet(ties, () -> Ties.of(rule, body));
+    ties = known;
+    return known.withSpared(match, window, work);
   }
 
   private static Path likelier(Path earlier, Path later) {

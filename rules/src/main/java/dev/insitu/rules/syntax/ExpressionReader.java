@@ -10,7 +10,6 @@ import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.syntax.Typed.Kind;
-import dev.insitu.rules.syntax.grammar.RulesParser.ArgumentsContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.FactorContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PredicateContext;
@@ -18,15 +17,13 @@ import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ProductContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.SumContext;
 import java.math.BigInteger;
-import java.time.DateTimeException;
-import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.stream.Stream;
 import org.antlr.v4.runtime.ParserRuleContext;
 import org.antlr.v4.runtime.Token;
+import org.antlr.v4.runtime.tree.Trees;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves and type-checks expressions. */
@@ -34,22 +31,6 @@ final class ExpressionReader {
   static final List<String> AGGREGATES = List.of("COUNT", "SUM", "MIN", "MAX", "AVG");
 
   static final int MOST_TOKENS = 200;
-  private static final Map<String, List<Kind>> PARAMETERS =
-      Map.of(
-          "ABS",
-          List.of(Kind.NUMBER),
-          "SQRT",
-          List.of(Kind.NUMBER),
-          "LOWER",
-          List.of(Kind.TEXT),
-          "LENGTH",
-          List.of(Kind.TEXT),
-          "LEFT",
-          List.of(Kind.TEXT, Kind.NUMBER),
-          "HOUR",
-          List.of(Kind.NUMBER, Kind.TEXT),
-          "DAYOFWEEK",
-          List.of(Kind.NUMBER, Kind.TEXT));
 
   private final Scope scope;
   private @Nullable String step;
@@ -97,6 +78,12 @@ final class ExpressionReader {
   /** The name of the function that the term calls, in capitals; empty if it is no call. */
   static String function(PrimaryContext term) {
     return term.arguments() == null ? "" : term.first.getText().toUpperCase(Locale.ROOT);
+  }
+
+  static Stream<PrimaryContext> termsOf(ParserRuleContext text) {
+    return Trees.getDescendants(text).stream()
+        .filter(PrimaryContext.class::isInstance)
+        .map(PrimaryContext.class::cast);
   }
 
   static RuleException tooLong(Token start) {
@@ -165,7 +152,7 @@ final class ExpressionReader {
           Mistakes.quote(term) + " is not inside an aggregate",
           "take its SUM, AVG, MIN or MAX, or test single events in WHERE");
     }
-    return term.arguments() == null ? column(term) : call(term);
+    return term.arguments() == null ? column(term) : new CallReader(this).read(term);
   }
 
   /** The expression that stands where the grammar also allows a test. */
@@ -226,77 +213,5 @@ final class ExpressionReader {
     boolean negative =
         function == ScalarFunction.SUBTRACT || left.mayBeNegative() || right.mayBeNegative();
     return new Typed(place, result, Kind.NUMBER, denominator, negative);
-  }
-
-  private Typed call(PrimaryContext term) {
-    List<Typed> arguments = arguments(term);
-    ScalarFunction function = ScalarFunction.valueOf(function(term));
-    Typed first = arguments.get(0);
-    if (function == ScalarFunction.LEFT) {
-      requireWhole(arguments.get(1));
-    } else if (arguments.size() == 2) {
-      requireWhole(first);
-      requireZone(arguments.get(1));
-    }
-    Operand result =
-        Expressions.call(function, arguments.stream().map(Typed::operand).toArray(Operand[]::new));
-    if (result instanceof Literal constant) {
-      return Typed.constant(term, constant.value());
-    }
-    BigInteger denominator =
-        function == ScalarFunction.SQRT ? BigInteger.ZERO : first.denominator();
-    Kind kind = function == ScalarFunction.LENGTH ? Kind.NUMBER : first.kind();
-    return new Typed(term, result, kind, denominator, false);
-  }
-
-  private List<Typed> arguments(PrimaryContext term) {
-    String name = function(term);
-    if (AGGREGATES.contains(name)) {
-      throw Mistakes.at(
-          term,
-          name + " can stand only in HAVING, and not inside another aggregate",
-          "write a bound there, such as COUNT(*) >= 10");
-    }
-    List<Kind> parameters = PARAMETERS.get(name);
-    if (parameters == null) {
-      throw Mistakes.at(
-          term,
-          "there is no function " + term.first.getText(),
-          "use "
-              + Mistakes.anyOf(
-                  Stream.concat(PARAMETERS.keySet().stream(), Stream.of("COALESCE"))
-                      .sorted()
-                      .toList()));
-    }
-    ArgumentsContext given = term.arguments();
-    if (given.sum().size() != parameters.size()
-        || given.DISTINCT() != null
-        || given.FILTER() != null) {
-      throw Mistakes.at(
-          given,
-          "these are not the arguments of " + name,
-          "give " + String.join(", and then ", parameters.stream().map(it -> it.words).toList()));
-    }
-    List<Typed> arguments = new ArrayList<>();
-    for (int i = 0; i < parameters.size(); i++) {
-      arguments.add(read(given.sum(i)).require(parameters.get(i)));
-    }
-    return arguments;
-  }
-
-  private static void requireWhole(Typed number) {
-    if (!number.denominator().equals(BigInteger.ONE)) {
-      throw Mistakes.at(number.place(), "this may not be a whole number", "use one that always is");
-    }
-  }
-
-  private static void requireZone(Typed zone) {
-    try {
-      ZoneId.of(
-          zone.operand() instanceof Literal name ? ((Value.Text) name.value()).text() : "a column");
-    } catch (DateTimeException unknown) {
-      throw Mistakes.at(
-          zone.place(), "this is not a time zone", "name one, such as 'Europe/Zagreb' or 'UTC'");
-    }
   }
 }

@@ -113,7 +113,7 @@ final class RuleReader {
     String reason = Mistakes.quote(part.place()) + " can't be a key";
     if (!scope.isCertain(part.operand())) {
       throw Mistakes.at(part.place(), reason, "partition by certain columns, such as TEXT or INT");
-    } else if (Expressions.units(part.operand()) > MOST_UNITS_A_KEY_PART) {
+    } else if (Expressions.units(part.operand()) > mostUnitsOf(part)) {
       throw Mistakes.at(part.place(), reason, "use a simpler expression");
     } else if (part.kind() != Typed.Kind.NUMBER) {
       Schema.Type type = part.kind() == Typed.Kind.TEXT ? Schema.Type.TEXT : Schema.Type.BOOLEAN;
@@ -127,6 +127,15 @@ final class RuleReader {
       }
     }
     throw Mistakes.at(part.place(), reason, "its decimals may never end, so don't divide");
+  }
+
+  /** E164 is dear, but remembers its last results. */
+  private static int mostUnitsOf(Typed part) {
+    boolean readsNumber =
+        ExpressionReader.termsOf(part.place())
+            .map(ExpressionReader::function)
+            .anyMatch("E164"::equals);
+    return MOST_UNITS_A_KEY_PART * (readsNumber ? 5 : 1);
   }
 
   private static long withinMs(DurationContext duration) {

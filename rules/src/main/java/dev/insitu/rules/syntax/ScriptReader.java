@@ -85,6 +85,18 @@ public final class ScriptReader {
     return new Schema(declared.name(), List.copyOf(columns));
   }
 
+  public static void checkWritten(String text) {
+    ExpressionReader.termsOf(parser(text).script()).forEach(CallReader::refuseNegativeLeft);
+  }
+
+  public static List<String> functionsOfLevel15(String text) {
+    return ExpressionReader.termsOf(parser(text).script())
+        .map(ExpressionReader::function)
+        .filter(CallReader.OF_LEVEL_15::contains)
+        .distinct()
+        .toList();
+  }
+
   public static boolean isListName(String name) {
     try {
       return name.length() <= ListEntries.MOST_NAME_CHARACTERS

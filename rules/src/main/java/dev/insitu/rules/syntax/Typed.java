@@ -41,7 +41,9 @@ record Typed(
     Predicate.Literal literal = new Predicate.Literal(value);
     if (value instanceof Value.Absent) {
       throw Mistakes.at(
-          place, "this never has a value", "don't divide by 0, or take a negative number's root");
+          place,
+          "this never has a value",
+          "don't divide by 0, take a negative number's root, or give E164 what is no number");
     }
     return value instanceof Value.Text
         ? new Typed(place, literal, Kind.TEXT)
