@@ -43,6 +43,7 @@ import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.UsageMessageSpec;
 import picocli.CommandLine.ScopeType;
 
 /** The {@code insitu} command. Results go to standard output, and progress to standard error. */
@@ -53,44 +54,44 @@ import picocli.CommandLine.ScopeType;
     mixinStandardHelpOptions = true,
     scope = ScopeType.INHERIT,
     subcommands = {
+      CommandLine.HelpCommand.class,
       DemoCommand.class,
-      StatusCommand.class,
+      ClusterCommand.class,
+      SendCommand.class,
+      StreamsCommand.class,
+      RulesCommand.class,
+      ListsCommand.class,
+      ExplainCommand.class,
       CostsCommand.class,
       AlertsCommand.class,
       AlertCommand.class,
       EventsCommand.class,
       CasesCommand.class,
-      SendCommand.class,
-      RulesCommand.class,
-      StreamsCommand.class,
-      ListsCommand.class,
-      ExplainCommand.class,
+      StatusCommand.class,
       NodeCommand.class,
-      ClusterCommand.class,
       DeployCommand.class,
-      ReplaceCommand.class,
       SiteCommand.class,
       CoordinatorCommand.class,
-      LoginCommand.class,
-      LoginCommand.Logout.class,
-      TokenCommand.class,
-      AuditCommand.class,
+      ReplaceCommand.class,
       CertsCommand.class,
       UpgradeCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       ForceVoteCommand.class,
+      LoginCommand.class,
+      LoginCommand.Logout.class,
+      TokenCommand.class,
+      AuditCommand.class,
       ReferenceCommand.class,
+      TrafficCommand.class,
       SimulateCommand.class,
       SweepCommand.class,
       RulebooksCommand.class,
       OrdealCommand.class,
       RecoveryCommand.class,
-      TrafficCommand.class,
       BenchCommand.class,
       RigCommand.class,
       FieldCommand.class,
-      CommandLine.HelpCommand.class,
     })
 public final class Insitu {
   static final class Version implements CommandLine.IVersionProvider {
@@ -149,7 +150,10 @@ public final class Insitu {
   }
 
   static CommandLine commandLine() {
-    return configure(new CommandLine(new Insitu()));
+    CommandLine all = new CommandLine(new Insitu());
+    all.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING, help -> "");
+    all.getHelpSectionMap().put(UsageMessageSpec.SECTION_KEY_COMMAND_LIST, CommandGroups::render);
+    return configure(all);
   }
 
   private static CommandLine configure(CommandLine commands) {
