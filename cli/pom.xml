@@ -187,6 +187,32 @@
       <id>release</id>
       <build>
         <plugins>
+          <!-- The archive has no journal, so its pages only name the entries that they link to. -->
+          <plugin>
+            <artifactId>maven-antrun-plugin</artifactId>
+            <version>3.1.0</version>
+            <executions>
+              <execution>
+                <id>manual</id>
+                <phase>prepare-package</phase>
+                <goals>
+                  <goal>run</goal>
+                </goals>
+                <configuration>
+                  <target>
+                    <delete dir="${project.build.directory}/manual"/>
+                    <copy todir="${project.build.directory}/manual" encoding="UTF-8">
+                      <fileset dir="${project.basedir}/.." includes="*.md,benchmarks/README.md,docs/**/*.md"/>
+                      <filterchain>
+                        <replaceregex pattern="\[([^\]]*)\]\((?:\.\./)?(journal/[^)#]*)[^)]*\)"
+                            replace="\1 (`\2` in the source)" flags="g" byline="false"/>
+                      </filterchain>
+                    </copy>
+                  </target>
+                </configuration>
+              </execution>
+            </executions>
+          </plugin>
           <plugin>
             <artifactId>maven-assembly-plugin</artifactId>
             <version>3.8.0</version>

@@ -21,19 +21,28 @@
   </files>
   <fileSets>
     <fileSet>
+      <directory>${project.build.directory}/manual</directory>
+      <outputDirectory/>
+      <includes>
+        <include>README.md</include>
+        <include>CHANGELOG.md</include>
+        <include>benchmarks/README.md</include>
+        <include>docs/**</include>
+      </includes>
+    </fileSet>
+    <fileSet>
       <directory>${project.basedir}/..</directory>
       <outputDirectory/>
       <includes>
         <include>LICENSE</include>
-        <include>README.md</include>
-        <include>CHANGELOG.md</include>
-        <include>journal/**</include>
         <include>api/src/main/resources/dev/insitu/api/console/openapi.yaml</include>
         <include>lab/src/test/scenarios/**</include>
-        <include>benchmarks/README.md</include>
         <include>docs/**</include>
         <include>examples/**</include>
       </includes>
+      <excludes>
+        <exclude>docs/**/*.md</exclude>
+      </excludes>
     </fileSet>
   </fileSets>
 </assembly>

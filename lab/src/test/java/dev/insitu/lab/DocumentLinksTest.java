@@ -16,6 +16,10 @@ import org.junit.jupiter.api.Test;
 /** The manual is read in the repository and in the release archive, so links must work in both. */
 class DocumentLinksTest {
   private static final Path ROOT = Path.of("..").toAbsolutePath().normalize();
+
+  /** The archive's pages have plain text in place of links to it. */
+  private static final Path JOURNAL = ROOT.resolve("journal");
+
   private static final Pattern LINK = Pattern.compile("\\]\\(([^)#:\\s]*)(?:#([^)]*))?\\)");
   private static final Pattern INCLUDE = Pattern.compile("<include>(.*?)(/\\*\\*)?</include>");
 
@@ -33,7 +37,7 @@ class DocumentLinksTest {
         Path target =
             link.group(1).isEmpty() ? page : page.resolveSibling(link.group(1)).normalize();
         if (!Files.exists(target)
-            || shipped.stream().noneMatch(target::startsWith)
+            || (shipped.stream().noneMatch(target::startsWith) && !target.startsWith(JOURNAL))
             || (link.group(2) != null && !anchors(target).contains(link.group(2)))) {
           dead.add(ROOT.relativize(page) + " " + link.group());
         }
