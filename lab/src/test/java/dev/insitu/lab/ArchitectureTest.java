@@ -1,13 +1,16 @@
 package dev.insitu.lab;
 
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 
+import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Judge;
@@ -15,6 +18,7 @@ import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -70,6 +74,31 @@ class ArchitectureTest {
     return Arrays.stream(names.split("[|]"))
         .map(name -> "dev.insitu." + module + "." + name)
         .toArray(String[]::new);
+  }
+
+  /** They apply log entries as the level of their time demands, or code what is stored. */
+  @Test
+  void onlyTheReadersOfOldDataNameALevelBelowTheLastReleases() {
+    String readers =
+        String.join(
+            "|",
+            "FeatureLevel|Message|Plain|CommandCodec|AlertKinds|RuleKinds|SentKinds",
+            "FilterChoice|LaneSpec|Selection|EntryCodec|SiteState|Notes|Archives?",
+            "Rulebook|RuleTable|LaneChoice|RestoredVersions|CatalogMerge|CatalogGuard",
+            "AlertHandler|GapHandler|ListHandler|CaseHandler|CaseDraft|Format8Rows");
+    String levels =
+        Arrays.stream(FeatureLevel.values())
+            .filter(level -> !level.allows(FeatureLevel.LOWEST))
+            .map(FeatureLevel::name)
+            .collect(Collectors.joining("|"));
+    noClasses()
+        .that()
+        .haveNameNotMatching(".*[.](" + readers + ")([$].*)?")
+        .should()
+        .accessFieldWhere(
+            JavaAccess.Predicates.targetOwner(equivalentTo(FeatureLevel.class))
+                .and(JavaAccess.Predicates.target(nameMatching(levels))))
+        .check(ALL);
   }
 
   /** Any other budget is at most {@link WorkBudget#MOST_UNCANCELLABLE}. */

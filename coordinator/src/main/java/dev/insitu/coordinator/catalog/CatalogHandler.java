@@ -127,7 +127,7 @@ public final class CatalogHandler implements StateHandler {
     Message.Catalog own = catalog.ruleSet().catalog();
     long sinceMs = gaps.lossFoundMs().orElse(own.beganMs());
     SiteAnswered last = answered.get(StateMap.LATEST);
-    return own.level().allows(FeatureLevel.V12) && (last == null || last.getSinceMs() != sinceMs)
+    return catalog.isFounded() && (last == null || last.getSinceMs() != sinceMs)
         ? OptionalLong.of(sinceMs)
         : OptionalLong.empty();
   }

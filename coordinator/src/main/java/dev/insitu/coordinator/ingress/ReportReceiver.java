@@ -118,8 +118,6 @@ public final class ReportReceiver implements SiteGateway.Owner {
       frontiers.onOutOfCredit(stream, nowMs);
     } else if (share instanceof Message.Envelope envelope && envelope.body().hasReportPreview()) {
       take(stream, envelope.body().getReportPreview());
-    } else if (share instanceof Reports reports && reports.isOutOfTurn()) {
-      logUnread(site, reports);
     } else if (share instanceof Stretch stretch) {
       receive(stream, stretch);
     }

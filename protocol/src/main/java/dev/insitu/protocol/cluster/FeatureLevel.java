@@ -4,8 +4,8 @@ import dev.insitu.protocol.codec.UnknownFormatException;
 
 /**
  * The formats and features that a cluster may use. A build reads the data of every level up to its
- * newest, but writes only what the cluster's level allows. So old and new builds work together, and
- * a node can go back, until an operator raises the level.
+ * newest, and works at the last release's or its own. It writes only what the cluster's level
+ * allows. So the two builds work together, and a node can go back, until an operator raises that.
  *
  * <p>The level is a part of the catalog. So it lies in the alert log and in each site's log, and it
  * reaches a site no later than anything that depends on it.
