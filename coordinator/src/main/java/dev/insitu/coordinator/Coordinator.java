@@ -318,7 +318,7 @@ public final class Coordinator {
       bootstrap.poll(nowMs);
     }
     pipeline.flush(timeConfirmed, nowMs);
-    if (isActive() && alertLog.catalog().level().allows(FeatureLevel.V13)) {
+    if (isActive()) {
       detour.send(liveness.detoursToLog(), nowMs);
     }
     ready = view.assignment().isServing() && (ready || pipeline.shards().isReady());

@@ -1,6 +1,5 @@
 package dev.insitu.rules;
 
-import dev.insitu.rules.probability.UncertainPair;
 import dev.insitu.rules.syntax.ScriptReader;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -58,11 +57,17 @@ public record Script(List<Schema> streams, List<Rule> rules, List<String> lists)
     return ScriptReader.storedStream(text);
   }
 
-  /** Whether a rule has anything that nodes below level 9 can't parse. */
-  public static boolean needsLevel9(Rule rule) {
-    return (rule.body() instanceof Rule.Sequence steps
-            && UncertainPair.of(rule.stream(), rule.sites(), steps).isPresent())
-        || ScriptReader.needsLevel9(rule.text());
+  /**
+   * Throws a {@link RuleException} if statements that parse have what only stored rules may. Call
+   * it for each text that a user has just written.
+   */
+  public static void checkWritten(String text) {
+    ScriptReader.checkWritten(text);
+  }
+
+  /** The functions of a rule that nodes below feature level 15 lack. */
+  public static List<String> functionsOfLevel15(Rule rule) {
+    return ScriptReader.functionsOfLevel15(Shadow.plainText(rule.text()));
   }
 
   /** Whether a rule could name a list so. */

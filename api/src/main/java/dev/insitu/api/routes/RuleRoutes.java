@@ -33,6 +33,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Lists and changes rules, and gives their verdict on one key. */
 final class RuleRoutes {
@@ -174,10 +175,8 @@ final class RuleRoutes {
         .catchUp()
         .thenComposeAsync(
             current -> {
-              if (shadow) {
-                coordinator.requireLevel(FeatureLevel.V9, "shadows");
-              }
-              Rule rule = parse(coordinator, text);
+              Rule rule =
+                  parse(coordinator, text, request.header("Restores-Change-At").isPresent());
               if (!rule.name().equals(name)) {
                 throw Problem.badRequest(
                     "the text creates " + rule.name() + ", but the path names " + name);
@@ -188,6 +187,7 @@ final class RuleRoutes {
 
   static CompletableFuture<Reply> put(
       CoordinatorApi coordinator, Rule rule, CoordinatorApi.Asked asked) {
+    String warning = RuleNotes.warnings(rule).collect(Collectors.joining(" "));
     return coordinator
         .putRule(rule, asked)
         .thenApply(
@@ -199,7 +199,7 @@ final class RuleRoutes {
                     writeName(json, rule.name());
                     json.writeNumberField("version", version);
                     json.writeStringField("etag", tag);
-                    for (String warning : RuleNotes.onFilters(rule).toList()) {
+                    if (!warning.isEmpty()) {
                       json.writeStringField("warning", warning);
                     }
                   });
@@ -240,19 +240,25 @@ final class RuleRoutes {
   }
 
   static Rule parse(CoordinatorApi coordinator, byte[] text) {
+    return parse(coordinator, text, false);
+  }
+
+  private static Rule parse(CoordinatorApi coordinator, byte[] text, boolean isRestored) {
     Rule rule =
         parse(
             text,
-            statement ->
-                Script.parseRule(
-                    statement, StreamRoutes.known(coordinator), coordinator.listNames()));
-    if (rule.body() instanceof Rule.Judged) {
-      coordinator.requireLevel(
-          FeatureLevel.V10, "SETTLE, arithmetic on aggregates, and comparisons beside a PERMUTE");
-    } else if (Script.needsLevel9(rule)) {
-      coordinator.requireLevel(
-          FeatureLevel.V9,
-          "lists, several streams, compared uncertain steps, windows over a day, FROM NOW, SEVERITY, CASE, COALESCE and LENGTH");
+            statement -> {
+              Rule parsed =
+                  Script.parseRule(
+                      statement, StreamRoutes.known(coordinator), coordinator.listNames());
+              if (!isRestored) {
+                Script.checkWritten(statement);
+              }
+              return parsed;
+            });
+    List<String> functions = Script.functionsOfLevel15(rule);
+    if (!functions.isEmpty()) {
+      coordinator.requireLevel(FeatureLevel.V15, "rules with " + String.join(" and ", functions));
     }
     return rule;
   }

@@ -4,6 +4,7 @@ import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.cases.CaseMerge;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.catalog.RuleHistory;
@@ -11,7 +12,6 @@ import dev.insitu.coordinator.catalog.RuleSet;
 import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.message.Command;
@@ -96,7 +96,10 @@ public final class RestorePlanner {
   public RestorePlanner(AlertLogStateMachine state, BackupHead head) {
     this.state = state;
     this.head = head;
-    turn = state.restoreTurn().toBuilder().setPlan(ThreadLocalRandom.current().nextLong()).build();
+    turn =
+        state.extension(RestoreHandler.class).turn().toBuilder()
+            .setPlan(ThreadLocalRandom.current().nextLong())
+            .build();
   }
 
   public List<Command> commands() {
@@ -114,7 +117,7 @@ public final class RestorePlanner {
   public boolean wasOvertaken() {
     return commands.stream()
             .anyMatch(it -> ((Command.Envelope) it).body().getRestoreRecords().hasTurn())
-        && state.restoreTurn().getPlan() != turn.getPlan();
+        && state.extension(RestoreHandler.class).turn().getPlan() != turn.getPlan();
   }
 
   public void plan(BackupPiece piece, long nowMs) {
@@ -182,9 +185,7 @@ public final class RestorePlanner {
                 .setAtMs(own.getVersion().getChangedMs())
                 .setRestores(true);
         count(Outcome.RESTORED);
-        commands.add(
-            ListCommands.edit(
-                logChecksPlans() ? edit.setOnlyOver(found.getVersion().getNumber()) : edit));
+        commands.add(ListCommands.edit(edit.setOnlyOver(found.getVersion().getNumber())));
       }
     }
   }
@@ -211,10 +212,6 @@ public final class RestorePlanner {
     return upload.hasEditedMs() && upload.getEditedMs() == editedMs(saved);
   }
 
-  private boolean logChecksPlans() {
-    return state.catalog().level().allows(FeatureLevel.V12);
-  }
-
   /** Sites give an entry back with its expiry but no reason, in a version that no user has made. */
   private static boolean hasLostReason(ListEntry own, ListEntry saved) {
     return own.getVersion().hasEditedMs()
@@ -231,10 +228,8 @@ public final class RestorePlanner {
     OptionalLong firstSpare = log.vacantRun(left, extent.getNextOffset());
     long moved = 0;
     EventLayouts layouts = new EventLayouts(head, state.catalog().streams());
-    SavedRecords.Builder command = SavedRecords.newBuilder().setShadow(saved.getShadow());
-    if (logChecksPlans()) {
-      command.setTurn(turn);
-    }
+    SavedRecords.Builder command =
+        SavedRecords.newBuilder().setShadow(saved.getShadow()).setTurn(turn);
     int bytes = 0;
     for (SavedRecord record : saved.getRecordsList()) {
       Command.Published published = RecordLog.decode(record);
@@ -308,7 +303,8 @@ public final class RestorePlanner {
   }
 
   private boolean holds(SavedCase part) {
-    return !new CaseMerge(state.cases().rows(), state.records(), state.ruleSet(), part)
+    return !new CaseMerge(
+            state.extension(CaseHandler.class).rows(), state.records(), state.ruleSet(), part)
         .changesAnything();
   }
 

@@ -127,7 +127,7 @@ public final class CatalogHandler implements StateHandler {
     Message.Catalog own = catalog.ruleSet().catalog();
     long sinceMs = gaps.lossFoundMs().orElse(own.beganMs());
     SiteAnswered last = answered.get(StateMap.LATEST);
-    return own.level().allows(FeatureLevel.V12) && (last == null || last.getSinceMs() != sinceMs)
+    return catalog.isFounded() && (last == null || last.getSinceMs() != sinceMs)
         ? OptionalLong.of(sinceMs)
         : OptionalLong.empty();
   }
@@ -174,7 +174,7 @@ public final class CatalogHandler implements StateHandler {
     change(batch, book -> book.versions().change(change, leastVersionAt(change.getAtMs())));
     if (change.hasSet()) {
       // The last put of a set may activate it.
-      gaps.extendGapsForEvents(batch, change.getAtMs() + RuleSupervisor.NOTICE_MS);
+      gaps.extendGapsForEvents(batch, change.getAtMs() + Rulebook.NOTICE_MS);
     }
   }
 

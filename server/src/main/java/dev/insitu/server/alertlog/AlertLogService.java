@@ -8,11 +8,11 @@ import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.coordinator.alerts.Retention;
+import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.NodeConfig;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -80,7 +80,7 @@ public final class AlertLogService {
     votes = config.topology().voters().contains(config.name());
     folder = config.data().resolve("alerts");
     store = openStore();
-    state = new AlertLogStateMachine(config.topology(), store);
+    state = Casework.openLog(config.topology(), store);
     replica = new AlertLogReplica(store, state, new Changes(), runtime::nowMs);
     proposer =
         new AlertProposer(
@@ -224,10 +224,8 @@ public final class AlertLogService {
   }
 
   private void writeColumns() {
-    if (state.catalog().level().allows(FeatureLevel.V9)) {
-      state.records().writeNextColumns();
-      shadowRecords().writeNextColumns();
-    }
+    state.records().writeNextColumns();
+    shadowRecords().writeNextColumns();
   }
 
   private void watchLeader(ReplicatedLog log) {

@@ -7,13 +7,13 @@ import dev.insitu.api.routes.CaseJson;
 import dev.insitu.api.routes.CasesApi;
 import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.SideThreads;
+import dev.insitu.coordinator.cases.CaseHandler;
 import dev.insitu.coordinator.cases.CaseRows;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -64,7 +64,7 @@ public final class CaseService implements CasesApi {
     this.audit = audit;
     this.runtime = runtime;
     this.state = state;
-    rows = state.cases().rows();
+    rows = state.extension(CaseHandler.class).rows();
   }
 
   @Override
@@ -81,7 +81,7 @@ public final class CaseService implements CasesApi {
 
   @Override
   public CompletableFuture<List<CaseTally>> tallies() {
-    return read(state.cases()::tallies);
+    return read(state.extension(CaseHandler.class)::tallies);
   }
 
   @Override
@@ -218,13 +218,6 @@ public final class CaseService implements CasesApi {
   private Command commandOf(EditCase edit, Caller by) {
     EditCase.Builder dated =
         edit.toBuilder().setEdit(dated(edit.getEdit())).setAudit(audit.recordOf(actOf(edit, by)));
-    if (!state.catalog().level().allows(FeatureLevel.V12)) {
-      // An older coordinator would apply the command without this test.
-      dated.clearExpectedAlerts();
-    }
-    if (!state.catalog().level().allows(FeatureLevel.V13)) {
-      dated.clearExpectedRevisions();
-    }
     return new Command.Envelope(CommandBody.newBuilder().setEditCase(dated).build());
   }
 
@@ -320,7 +313,7 @@ public final class CaseService implements CasesApi {
         .askUpToDate(state::catalog)
         .thenApplyAsync(
             catalog -> {
-              FeatureGate.require(catalog, FeatureLevel.V10, "cases");
+              FeatureGate.requireReady(catalog);
               try {
                 return question.get();
               } catch (ListRows.Replaced meanwhile) {

@@ -1,6 +1,5 @@
 package dev.insitu.protocol.codec.link;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Seat;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -46,7 +45,6 @@ final class HeartbeatModel {
   private final boolean hasStandby;
   private final FlagModel flags;
   private final Lazy<TextModel> names;
-  private final boolean hasTicks;
 
   /** Each status is coded against the one that had its position in the last heartbeat. */
   private List<MemberStatus> last = List.of();
@@ -55,7 +53,6 @@ final class HeartbeatModel {
   private long tick = Message.Heartbeat.UNTIMED;
 
   HeartbeatModel(Coder coder) {
-    this.hasTicks = coder.format() >= FeatureLevel.V11.linkFormat();
     this.numbers = new NumberModel(coder, Field.values().length);
     this.hasStandby = coder.format() >= FeatureLevel.V15.linkFormat();
     this.counts = new NumberModel(coder, 2);
@@ -66,7 +63,7 @@ final class HeartbeatModel {
   Message.Heartbeat code(Message.Heartbeat given) {
     position = 0;
     last = counts.list(0, given.members(), BLANK, this::status);
-    tick = hasTicks ? number(Field.TICK, tick, given.tick()) : tick;
+    tick = number(Field.TICK, tick, given.tick());
     return new Message.Heartbeat(last, tick);
   }
 
