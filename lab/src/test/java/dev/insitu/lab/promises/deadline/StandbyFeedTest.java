@@ -1,6 +1,5 @@
 package dev.insitu.lab.promises.deadline;
 
-import dev.insitu.protocol.message.SentCommands.SentEvent;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
@@ -11,6 +10,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.SentCommands.Block;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
@@ -45,7 +45,10 @@ class StandbyFeedTest {
 
     assertThat(logged(Command.Alert.class)).hasSize(1);
     // An alert takes its own events along once more.
-    assertThat(loggedEvents()).filteredOn(it -> it.event().time() > firstMs + 1_000).isNotEmpty().doesNotHaveDuplicates();
+    assertThat(loggedEvents())
+        .filteredOn(it -> it.event().time() > firstMs + 1_000)
+        .isNotEmpty()
+        .doesNotHaveDuplicates();
     assertThat(sent)
         .filteredOn(it -> standby.contains(it.from()) && it.to().contains("/"))
         .noneMatch(it -> it.message() instanceof Message.Requests)
@@ -207,7 +210,10 @@ class StandbyFeedTest {
           .forEach(
               site ->
                   stage.save(
-                      "s" + site, List.of("+" + callers++), 1, stage.world.sites.get("s0").get(0).nowMs()));
+                      "s" + site,
+                      List.of("+" + callers++),
+                      1,
+                      stage.world.sites.get("s0").get(0).nowMs()));
       stage.pass(250);
     }
   }
