@@ -342,13 +342,10 @@ public final class Coordinator {
     }
   }
 
-  /** Drops all shards, and takes them over again from their checkpoints with the new sites. */
   private void startAnew(ClusterView idle, long nowMs) {
-    pipeline.close();
     relisted = false;
-    view = idle;
-    pipeline = newPipeline(liveness.topology(), idle);
-    pipeline.inheritUnheard(nowMs);
+    view = liveness.view();
+    pipeline = pipeline.relisted(liveness.topology(), idle, view, nowMs);
   }
 
   private void followView(long nowMs) {

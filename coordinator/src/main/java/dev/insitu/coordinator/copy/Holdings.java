@@ -21,7 +21,7 @@ public record Holdings(
   }
 
   /** Drops the state of these shards. */
-  void drop(long shards, long nowMs) {
+  public void drop(long shards, long nowMs) {
     if ((dispatcher.owned() & shards) != Shards.NONE) {
       dispatcher.retain(dispatcher.owned() & ~shards, true);
       recovery.assign(dispatcher.owned(), nowMs);

@@ -122,6 +122,11 @@ public final class ShardTaker implements Sieve {
     return own.dispatcher().owned() & ~unfinished & ~begun;
   }
 
+  /** Drops the shards that have yet to be finished. */
+  public void giveUpAll(long nowMs) {
+    transfers().forEach(it -> giveUp(it, nowMs));
+  }
+
   /** Call it when the view has changed, before any shard is assigned by it. */
   public void follow(ClusterView view, long nowMs) {
     wanted = view.standby().owned();

@@ -34,12 +34,12 @@ public final class RelayFeed implements StandbyFeed {
   /** What was asked for has begun to come by then, unless the question was lost. */
   private static final long ASK_AGAIN_MS = Timeouts.ALERT_DEADLINE_MS / 2;
 
-  private final SiteIds sites;
+  private SiteIds sites;
   private final int beatMs;
   private final Network network;
   private final long mostBytes;
   private final ToLongFunction<List<Statement>> heapBytes;
-  private final Outlet outlet;
+  private Outlet outlet;
   private final Map<SiteId, Integer> positions = new HashMap<>();
   private final Map<SiteId, RelayBuffer> buffers =
       new TreeMap<>(Comparator.comparingInt(SiteId::seat));
@@ -60,13 +60,20 @@ public final class RelayFeed implements StandbyFeed {
       long mostBytes,
       ToLongFunction<List<Statement>> heapBytes,
       Outlet outlet) {
-    this.sites = sites;
+
     this.beatMs = beatMs;
     this.network = network;
     this.mostBytes = mostBytes;
     this.heapBytes = heapBytes;
-    this.outlet = outlet;
-    sites.all().forEach(site -> positions.put(site, positions.size()));
+    relist(sites, outlet);
+  }
+
+  @Override
+  public void relist(SiteIds later, Outlet laterOutlet) {
+    sites = later;
+    outlet = laterOutlet;
+    positions.clear();
+    later.all().forEach(site -> positions.put(site, positions.size()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.feed;
 
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.message.Message;
 
 /**
@@ -28,6 +29,9 @@ public interface StandbyFeed {
 
   /** Returns whether another coordinator's message was for the feed. */
   boolean receive(Message message, long nowMs);
+
+  /** Sites have been added, and what it keeps of the others stays. */
+  void relist(SiteIds sites, Outlet outlet);
 
   /** Sends what is due. Call it every few milliseconds. */
   void poll(ClusterView view, long nowMs);

@@ -184,8 +184,12 @@ public final class GapTracker {
 
   /** What a coordinator must know of the reports so far, if it copies a shard and scans nothing. */
   public CopiedEventAges ages() {
-    return CopiedEventAges.newBuilder()
-        .putAllOldestByMinute(oldestByMinute)
+    CopiedEventAges.Builder ages = CopiedEventAges.newBuilder();
+    debts.forEach(
+        (stream, debt) ->
+            ages.putOwedFromMs(stream.site.seat(), debt.fromMs)
+                .putPendingFromMs(stream.site.seat(), debt.pendingFromMs));
+    return ages.putAllOldestByMinute(oldestByMinute)
         .putAllOldestUndecidedByBeat(oldestUndecided)
         .setKnownSinceBeat(knownSinceBeat)
         .build();
@@ -196,6 +200,14 @@ public final class GapTracker {
     ages.getOldestUndecidedByBeatMap()
         .forEach((at, ms) -> oldestUndecided.merge(at, ms, Math::min));
     knownSinceBeat = Math.max(knownSinceBeat, ages.getKnownSinceBeat());
+    ages.getOwedFromMsMap()
+        .forEach(
+            (seat, fromMs) -> {
+              SiteStream stream = streams.atSeat(seat);
+              note(stream.site, fromMs);
+              Debt debt = Objects.requireNonNull(debts.get(stream));
+              debt.pendingFromMs = Math.min(debt.pendingFromMs, ages.getPendingFromMsOrThrow(seat));
+            });
   }
 
   /** Drops the debts, because another location now keeps them. */

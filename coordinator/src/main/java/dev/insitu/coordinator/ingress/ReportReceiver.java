@@ -92,6 +92,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     this.gaps = gaps;
     this.planner = planner;
     this.overload = overload;
+    streams.all().stream().filter(stream -> !stream.early.isEmpty()).forEach(busy::add);
     this.frontiers = new Frontiers(topology, alertLog, streams, dispatcher, recovery);
   }
 
@@ -205,6 +206,12 @@ public final class ReportReceiver implements SiteGateway.Owner {
   }
 
   private void receive(SiteStream stream, Stretch share) {
+    if (stream.cursor == SiteStream.BEFORE_ALL
+        && share instanceof Reports reports
+        && reports.catalog() == 0) {
+      // A site has nothing to say before it gets its first catalog.
+      stream.cursor = reports.first();
+    }
     // A deposed leader may have named a lost catalog, which the site can no longer hand over.
     if (stream.early.removeIf(
         waiting ->

@@ -30,12 +30,14 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -99,7 +101,9 @@ public final class ShardDispatcher {
     this.environment = environment;
     this.sites = sites;
     this.shards =
-        IntStream.range(0, Shards.COUNT).mapToObj(id -> new Shard(id, environment)).toList();
+        IntStream.range(0, Shards.COUNT)
+            .mapToObj(id -> new Shard(id, environment))
+            .collect(Collectors.toCollection(ArrayList::new));
     shards.forEach(shard -> gathered.add(new Gathered()));
     this.quota = new SiteQuota(environment.memory(), environment.sites());
     this.unread =
@@ -236,6 +240,20 @@ public final class ShardDispatcher {
     ShardBatch first = firstBatch(nowMs);
     owned |= Shards.only(shard);
     shards.get(shard).beginCopy(start, first);
+  }
+
+  /** Takes the shards and the allowances of a dispatcher that knows fewer sites. */
+  public void takeOver(ShardDispatcher earlier, long nowMs) {
+    earlier.followCatalog();
+    earlier.dispatch(Shards.ALL, nowMs);
+    followCatalog();
+    earlier.forEachAllowance((site, allowance) -> take(site, allowance, true, Long.MAX_VALUE));
+    ShardBatch first = firstBatch(nowMs);
+    owned = earlier.owned;
+    earlier.owned = Shards.NONE;
+    // One that has just been dropped must free its heap before it can be acquired again.
+    Collections.copy(shards, earlier.shards);
+    shards.forEach(shard -> shard.relist(environment, first));
   }
 
   private ShardBatch firstBatch(long nowMs) {

@@ -16,6 +16,9 @@ import java.util.Map;
 
 /** An owner's place in one site's reports, and in the scans that make up for what came before. */
 public final class SiteStream {
+  /** As the cursor of a site that has just been added: it is known to have said nothing yet. */
+  public static final long BEFORE_ALL = 0;
+
   public final SiteId site;
 
   /** Messages that wait for the alert log to reach their catalog. */

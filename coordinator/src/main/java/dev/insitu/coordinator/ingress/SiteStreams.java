@@ -8,9 +8,11 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.function.IntFunction;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +32,22 @@ public final class SiteStreams {
   private List<String> unheard = List.of();
 
   public SiteStreams(SiteIds sites) {
-    this.all = sites.all().stream().map(SiteStream::new).toList();
+    this(sites, List.of());
+  }
+
+  /** The places in the reports of some of the sites are given. */
+  public SiteStreams(SiteIds sites, List<SiteStream> kept) {
+    Map<SiteId, SiteStream> known =
+        kept.stream().collect(Collectors.toMap(it -> it.site, it -> it));
+    this.all =
+        sites.all().stream()
+            .map(site -> known.containsKey(site) ? known.get(site) : new SiteStream(site))
+            .toList();
     this.bySeat = new SiteStream[sites.seats()];
     all.forEach(stream -> bySeat[stream.site.seat()] = stream);
     this.positionsBySeat = new int[sites.seats()];
     IntStream.range(0, all.size()).forEach(at -> positionsBySeat[all.get(at).site.seat()] = at);
+    listUnheard();
   }
 
   /** The sites that verdicts leave out. */
@@ -140,6 +153,10 @@ public final class SiteStreams {
     stream.heard = heard;
     stream.changedMs = nowMs;
     stream.leftBeat = Long.MAX_VALUE;
+    listUnheard();
+  }
+
+  private void listUnheard() {
     unheardSites = all.stream().filter(one -> !one.heard).map(one -> one.site).toList();
     unheard = unheardSites.stream().map(SiteId::name).toList();
   }

@@ -114,7 +114,7 @@ public final class Checkpointer {
   }
 
   public void take(ShardOutput.Checkpointed answer) {
-    if (answer.number() == number) {
+    if (answer.number() == number && answer.part().seats() == topology.roster().seats().size()) {
       long beatsBehind = topology.beatOf(begunMs) - answer.part().beat();
       if (!isEarly || gainsMuch(answer.part())) {
         gathered.merge(beatsBehind / ALIKE_BEATS, answer.part(), Checkpoint::and);

@@ -94,6 +94,10 @@ public final class DueWindows {
     }
   }
 
+  public void takeOver(DueWindows earlier) {
+    byRule.putAll(earlier.byRule);
+  }
+
   /** What the key has here, for another coordinator. */
   public Stream<CopiedEnds> copyOf(String key) {
     return byRule.entrySet().stream()

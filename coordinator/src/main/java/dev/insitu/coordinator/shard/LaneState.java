@@ -77,9 +77,23 @@ public final class LaneState {
       SentRecorder recorder,
       UnheardEvents unheardEvents,
       KeyCoverage coverage) {
+    this(context, environment, recorder, unheardEvents, coverage, null);
+  }
+
+  /** It takes the keys of the same lane as it was before sites were added, if that is given. */
+  LaneState(
+      EvaluationContext context,
+      ShardEnvironment environment,
+      SentRecorder recorder,
+      UnheardEvents unheardEvents,
+      KeyCoverage coverage,
+      @Nullable LaneState earlier) {
     this.context = context;
     this.memory = environment.memory();
-    this.store = new KeyStateStore(environment.sites(), memory.spillArea());
+    this.store =
+        earlier != null
+            ? earlier.store
+            : new KeyStateStore(environment.sites(), memory.spillArea());
     this.rebalancer = new ClaimRebalancer(environment.output());
     this.recorder = recorder;
     this.unheardEvents = unheardEvents;
@@ -87,6 +101,12 @@ public final class LaneState {
     this.open = new OpenKeys(this, store);
     this.lacksAnUnheardSite = lacksAnUnheardSite();
     this.leftovers = new LeftoverEvictor(this, store);
+    if (earlier != null) {
+      store.relist(environment.sites());
+      parked.takeOver(earlier.parked);
+      due.takeOver(earlier.due);
+      open.takeOver(earlier.open);
+    }
   }
 
   public int id() {

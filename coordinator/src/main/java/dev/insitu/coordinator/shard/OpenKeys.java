@@ -226,6 +226,16 @@ public final class OpenKeys {
     return key;
   }
 
+  /** Opens the keys of an earlier lane with the same store, which must do no further work. */
+  void takeOver(OpenKeys earlier) {
+    for (OpenKey was : earlier.all()) {
+      OpenKey key = reopen(was.state.key, Span.from(was.openFromMs()), was.sinceBeat);
+      key.listedRules.addAll(was.listedRules);
+      key.noteCause(was.origin);
+      wake(key);
+    }
+  }
+
   /** Opens a key that is parked. */
   void resume(String name) {
     wake(open(name, OpenKey.Origin.REPLAY));

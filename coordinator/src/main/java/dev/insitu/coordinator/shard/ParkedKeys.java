@@ -198,6 +198,16 @@ public final class ParkedKeys {
                 .anyMatch(rule -> lane.mayWaitForASite(key.key, rule, ends)));
   }
 
+  /** The lane has the earlier one's store. All its keys are overdue, as the sites have changed. */
+  void takeOver(ParkedKeys earlier) {
+    bySinceBeat.putAll(earlier.bySinceBeat);
+    behindSinceMs.putAll(earlier.behindSinceMs);
+    size = earlier.size;
+    forVerdict = earlier.forVerdict;
+    epoch = earlier.epoch;
+    onUnheardChanged(true);
+  }
+
   /** Counts a key that its last owner had parked. What it waited for there may have come since. */
   void adopt(KeyState key) {
     Parked was = Objects.requireNonNull(key.parked);

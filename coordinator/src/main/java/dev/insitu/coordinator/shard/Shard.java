@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Shard {
   private final int id;
-  private final ShardEnvironment environment;
+  private volatile ShardEnvironment environment;
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
 
   /** Whether a worker has the shard, or has been asked for it with the priority of live work. */
@@ -98,6 +98,12 @@ public final class Shard {
   /** The same for one that is to {@link #take} its keys from another owner. */
   public void beginCopy(Command.Checkpoint start, ShardBatch first) {
     post(() -> processor = new ShardProcessor(id, environment, start, first, true, this::post));
+  }
+
+  /** Goes on with further sites, and keeps its keys. */
+  public void relist(ShardEnvironment later, ShardBatch first) {
+    environment = later;
+    whileOwned(owned -> processor = owned.relisted(later, first));
   }
 
   /** The step runs once the piece has been stored. */

@@ -108,6 +108,17 @@ final class ShardProcessor {
       ShardBatch first,
       boolean isCopy,
       Executor mailbox) {
+    this(id, environment, start, first, isCopy, mailbox, Map.of());
+  }
+
+  private ShardProcessor(
+      int id,
+      ShardEnvironment environment,
+      Command.Checkpoint start,
+      ShardBatch first,
+      boolean isCopy,
+      Executor mailbox,
+      Map<Integer, LaneState> earlier) {
     this.id = id;
     this.isUnfinishedCopy = isCopy;
     this.environment = environment;
@@ -131,7 +142,7 @@ final class ShardProcessor {
       start.laggards().forEach(progress::inherit);
     }
     addJobs();
-    first.contexts().forEach(this::addLane);
+    first.contexts().forEach(context -> addLane(context, earlier.get(context.lane().id())));
     for (Command.Checkpoint.OpenKey open : start.openKeys()) {
       LaneState lane = lanes.get(open.lane());
       if (lane != null) {
@@ -272,10 +283,29 @@ final class ShardProcessor {
   }
 
   void close() {
+    stop();
+    evictor.close();
+  }
+
+  private void stop() {
     evaluators.values().forEach(LaneEvaluator::cancelBackground);
     revisions.forEach(Revisions::restart);
     queries.cancelAll();
-    evictor.close();
+  }
+
+  /** The shard with further sites. It has what a copy of this one would, which ends. */
+  ShardProcessor relisted(ShardEnvironment later, ShardBatch first) {
+    Command.Checkpoint start =
+        new Command.Checkpoint(
+            Shards.only(id), later.alertLog().checkpointOf(id).beat(), progress.debts(), List.of());
+    ShardProcessor next = new ShardProcessor(id, later, start, first, true, mailbox, lanes);
+    rescans.unfinished().forEach(next::rescan);
+    next.finishCopy();
+    stop();
+    lanes.values().stream()
+        .filter(lane -> !next.lanes.containsKey(lane.id()))
+        .forEach(LaneState::discard);
+    return next;
   }
 
   private void addJobs() {
@@ -489,7 +519,7 @@ final class ShardProcessor {
     for (EvaluationContext context : contexts) {
       LaneEvaluator known = evaluators.get(context.lane().id());
       if (known == null) {
-        known = addLane(context);
+        known = addLane(context, null);
       }
       known.update(context.forShard(id));
       context.unheard().forEach(site -> nowUnheard.add(site.name()));
@@ -512,14 +542,15 @@ final class ShardProcessor {
     }
   }
 
-  private LaneEvaluator addLane(EvaluationContext context) {
+  private LaneEvaluator addLane(EvaluationContext context, @Nullable LaneState earlier) {
     LaneState state =
         new LaneState(
             context.forShard(id),
             environment,
             recorder,
             new UnheardEvents(id, context.lane(), environment),
-            coverage);
+            coverage,
+            earlier);
 
     LaneEvaluator evaluator =
         new LaneEvaluator(state, environment, mailbox, workByRule, evaluators.values(), listed);

@@ -63,7 +63,7 @@ public final class KeyStateStore {
     }
   }
 
-  private final SiteIds sites;
+  private SiteIds sites;
   private final SeatBytes held = new SeatBytes();
   private final PackedKeys packed = new PackedKeys(held);
   private final KeyObjects objects = new KeyObjects(held);
@@ -86,6 +86,11 @@ public final class KeyStateStore {
   public KeyStateStore(SiteIds sites, SpillArea spillArea) {
     this.sites = sites;
     this.spilled = new SpilledKeys(spillArea);
+  }
+
+  /** Sites have been added, and none has been removed. */
+  public void relist(SiteIds more) {
+    sites = more;
   }
 
   public int size() {

@@ -17,6 +17,9 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Preview;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.proto.ReportPreview;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -229,7 +232,10 @@ public final class StandbyAudit {
                 .flatMap(it -> partyOf(it, site).stream())
                 .mapToLong(KeyState.Party::knownFromMs)
                 .reduce(fromMs, Math::max);
-        expect(site, ours.key, eventsOf(ours, site, knownMs), eventsOf(theirs, site, knownMs));
+        List<String> onlyOurs = new ArrayList<>(eventsOf(ours, site, knownMs));
+        List<String> onlyTheirs = new ArrayList<>(eventsOf(theirs, site, knownMs));
+        onlyOurs.removeIf(onlyTheirs::remove);
+        expect(site, ours.key, onlyOurs, onlyTheirs);
       }
     }
 
@@ -267,9 +273,13 @@ public final class StandbyAudit {
         .map(
             it ->
                 "%d at %d in beat %d %s"
-                    .formatted(
-                        it.seq(), it.timeMs(), it.savedBeat(), List.copyOf(it.event().values())))
+                    .formatted(it.seq(), it.timeMs(), it.savedBeat(), valuesOf(it.event())))
         .sorted()
         .toList();
+  }
+
+  /** An event that is restated after its stream has gained a column has that too, but empty. */
+  private static List<Value> valuesOf(Event event) {
+    return event.values().stream().filter(value -> !(value instanceof Value.Absent)).toList();
   }
 }

@@ -13,10 +13,12 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.site.Site;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -58,6 +60,41 @@ class SiteListTest {
 
     assertThat(alertsOnTime(stage, "s0", "s1")).isEqualTo(100);
     assertThat(stage.gaps()).map(Command.Gap::site).containsExactly("s2");
+  }
+
+  /** A member of the third team brings the new file, so that nothing but the sites changes. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addingASiteLeavesBothTeamsTheirKeys(boolean activeTeamFails) {
+    Stage stage = start(Stage.RULES, BEFORE);
+    stage.save("s0", phones(100), 1, stage.active().nowMs());
+    stage.pass(15_000);
+    List<Message> loaded = new ArrayList<>();
+    stage.world.listener =
+        (to, from, message) -> {
+          if (message instanceof Message.Restatements
+              || (message instanceof Message.Envelope it && it.body().hasCopyQuestion())) {
+            loaded.add(message);
+          }
+        };
+
+    restart(
+        stage,
+        stage.world.coordinators.stream()
+            .filter(it -> !it.coordinator().liveness().view().work().active())
+            .reduce((first, last) -> last)
+            .orElseThrow(),
+        WITH);
+    stage.pass(5_000);
+    assertThat(loaded).isEmpty();
+    if (activeTeamFails) {
+      WITH.teamOf(stage.active().name).members().forEach(name -> stage.world.machine(name).kill());
+    }
+    stage.save("s2", phones(100), 1, stage.world.sites.get("s2").get(0).nowMs());
+    stage.pass(Timeouts.ALERT_DEADLINE_MS);
+
+    assertThat(stage.alerts()).hasSize(100).allMatch(alert -> alert.unheard().isEmpty());
+    assertThat(loaded).noneMatch(Message.Restatements.class::isInstance);
   }
 
   @Test
