@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.copy;
 
 import dev.insitu.coordinator.ingress.Sieve;
+import dev.insitu.coordinator.ingress.SiteQuota;
 import dev.insitu.coordinator.ingress.SiteStream;
 import dev.insitu.coordinator.state.KeyPlace;
 import dev.insitu.protocol.cluster.Shards;
@@ -27,7 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class IncomingCopy {
   private record Held(
-      int position, Sieve.Source source, Statement.OfKey statement, KeyPlace place) {}
+      int position, Sieve.Source source, Statement.OfKey statement, KeyPlace place) {
+    long bytes() {
+      return SiteQuota.bytesToKeep(List.of(statement));
+    }
+  }
 
   final int shard;
   private final Holdings own;
@@ -39,6 +44,7 @@ final class IncomingCopy {
   private final long[] seenUntil;
 
   private final List<Held> held = new ArrayList<>();
+  private long heldBytes;
 
   /** By the end of each range that has come, the owner's cursors. */
   private final NavigableMap<KeyPlace, long[]> cursorsByRange = new TreeMap<>();
@@ -71,8 +77,8 @@ final class IncomingCopy {
     return isBroken || (first != null && !own.dispatcher().canRead(first.getCatalog()));
   }
 
-  int heldStatements() {
-    return held.size();
+  long heldBytes() {
+    return heldBytes;
   }
 
   /** Call it for all that is taken in of the site at this position, even without statements. */
@@ -91,6 +97,7 @@ final class IncomingCopy {
         new Held(position, source, statement, KeyPlace.of(statement.lane(), statement.key()));
     if (!hasCome(one.place())) {
       held.add(one);
+      heldBytes += one.bytes();
       return !hasBegun();
     }
     return isNews(one);
@@ -135,6 +142,7 @@ final class IncomingCopy {
     own.dispatcher().shard(shard).take(piece, then);
     if (piece.getMarksCount() > 0) {
       held.removeIf(this::handOn);
+      heldBytes = held.stream().mapToLong(Held::bytes).sum();
     }
   }
 

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.copy;
 
 import com.google.protobuf.ByteString;
 import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.state.CopiedPage;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -34,15 +35,18 @@ public final class ShardGiver {
     this.send = send;
   }
 
-  /** A shard is given only by its active owner, and while no heard site owes it a scan. */
-  public void receive(String from, CopyQuestion question, boolean isActive, long nowMs) {
+  /**
+   * A shard is given by its active owner to the standby team, while no heard site owes it a scan.
+   */
+  public void receive(String from, CopyQuestion question, ClusterView view, long nowMs) {
     int shard = question.getShard();
     CopyPiece.Builder piece =
         CopyPiece.newBuilder()
             .setShard(shard)
             .setCopy(question.getCopy())
             .setNumber(question.getNumber());
-    if (!isActive
+    if (!view.assignment().active()
+        || !view.standby().members().contains(from)
         || shard < 0
         || shard >= Shards.COUNT
         || !Shards.contains(own.dispatcher().owned() & ~own.recovery().unfinished(), shard)

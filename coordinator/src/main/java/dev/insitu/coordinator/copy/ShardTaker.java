@@ -33,14 +33,11 @@ import org.jspecify.annotations.Nullable;
 public final class ShardTaker implements Sieve {
   private static final int MOST_UNDER_WAY = 6;
 
-  /** It bounds the share of an owner's time that a copy takes on a fast line. */
-  private static final long PIECE_INTERVAL_MS = 100;
+  /** For each shard. It bounds the share of an owner's time that a copy takes on a fast line. */
+  private static final long MOST_BYTES_PER_MS = 2_500;
 
   private static final long NOT_YET_INTERVAL_MS = 300;
   private static final long REPEAT_MS = Timeouts.ALERT_DEADLINE_MS;
-
-  /** A copy that gets no further holds ever more statements, and is begun anew. */
-  private static final int MOST_HELD_STATEMENTS = 1 << 15;
 
   /** The questions for one {@link IncomingCopy}. */
   private static final class Transfer {
@@ -187,7 +184,7 @@ public final class ShardTaker implements Sieve {
     } else if (piece.getStage() == CopyPiece.Stage.KEYS
         && own.dispatcher().canRead(piece.getCatalog())) {
       transfer.number++;
-      transfer.pauseMs = PIECE_INTERVAL_MS;
+      transfer.pauseMs = piece.getSerializedSize() / MOST_BYTES_PER_MS;
       transfer.isStoring = true;
       transfer.copy.take(piece, () -> transfer.isStoring = false, nowMs);
     }
@@ -231,7 +228,8 @@ public final class ShardTaker implements Sieve {
     boolean isDue =
         Math.abs(nowMs - transfer.askedMs) >= (transfer.tries > 0 ? REPEAT_MS : transfer.pauseMs);
     if (copy.isBroken()
-        || copy.heldStatements() > MOST_HELD_STATEMENTS
+        // A copy that gets no further holds ever more statements.
+        || !own.dispatcher().quota().mayWait(MOST_UNDER_WAY * copy.heldBytes())
         || (copy.hasBegun() && Shards.contains(unfinished, copy.shard))) {
       if (isDue) {
         giveUp(transfer, nowMs);

@@ -123,7 +123,7 @@ public final class SiteQuota {
   }
 
   /** Whether messages of so many bytes may wait, for the alert log or for room. */
-  boolean mayWait(long bytes) {
+  public boolean mayWait(long bytes) {
     return bytes <= HEAP_FOR_EARLY * budgetBytes;
   }
 

@@ -210,7 +210,7 @@ public final class LaneState {
     return coverage;
   }
 
-  int size() {
+  public int size() {
     return store.size();
   }
 

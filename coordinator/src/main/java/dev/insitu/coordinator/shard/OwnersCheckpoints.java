@@ -29,7 +29,9 @@ final class OwnersCheckpoints {
   void follow(Command.Checkpoint logged) {
     // A checkpoint need not name the keys that wait for a site which lags.
     long decidedBeat = logged.laggards().values().stream().reduce(logged.beat(), Math::min);
-    if (decidedBeat < markedBeat) {
+    // One from before the clock was set back says nothing of what has come since.
+    if (decidedBeat < markedBeat
+        || lanes.stream().anyMatch(lane -> logged.beat() > latestBeat(lane.context()))) {
       return;
     }
     long passedBeat = markedBeat;

@@ -41,11 +41,14 @@ import org.jspecify.annotations.Nullable;
 public final class StandbyAudit {
   static final long INTERVAL_MS = 1_500;
 
-  /** A round ends after about so many keys, and the next goes on with the other shards. */
+  // A round ends after so many shards or about so many keys, and the next goes on from there.
+  private static final int SHARDS_PER_ROUND = 8;
   private static final int KEYS_PER_ROUND = 2_000;
 
   /** An allowance has the id of its rule in place of a key. */
   private record Subject(String site, int lane, Object key) {}
+
+  private record Known(long seq, long timeMs, long savedBeat, List<Value> values) {}
 
   /** Where a coordinator stood in the last round. Its shards have since been given all that. */
   private record Stand(Holdings holdings, long held, long atMs, Map<String, Long> cursors) {}
@@ -105,7 +108,7 @@ public final class StandbyAudit {
       }
     }
     long until = compared + KEYS_PER_ROUND;
-    for (int left = Shards.COUNT; left > 0 && compared < until && !hasFailed; left--) {
+    for (int left = SHARDS_PER_ROUND; left > 0 && compared < until && !hasFailed; left--) {
       nextShard = (nextShard + 1) % Shards.COUNT;
       List<CoordinatorMachine> holders =
           stands.keySet().stream()
@@ -192,7 +195,7 @@ public final class StandbyAudit {
         }
       }
       Set<String> keys = new TreeSet<>();
-      for (int part = 0; part < PackedKeys.PARTS; part++) {
+      for (int part = 0; part < PackedKeys.PARTS && copy.size() + original.size() > 0; part++) {
         copy.keysOf(part, KeyStateStore.Selection.ALL).forEach(keys::add);
         original.keysOf(part, KeyStateStore.Selection.ALL).forEach(keys::add);
       }
@@ -232,8 +235,11 @@ public final class StandbyAudit {
                 .flatMap(it -> partyOf(it, site).stream())
                 .mapToLong(KeyState.Party::knownFromMs)
                 .reduce(fromMs, Math::max);
-        List<String> onlyOurs = new ArrayList<>(eventsOf(ours, site, knownMs));
-        List<String> onlyTheirs = new ArrayList<>(eventsOf(theirs, site, knownMs));
+        List<Known> onlyOurs = new ArrayList<>(eventsOf(ours, site, knownMs));
+        List<Known> onlyTheirs = new ArrayList<>(eventsOf(theirs, site, knownMs));
+        if (onlyOurs.equals(onlyTheirs)) {
+          return;
+        }
         onlyOurs.removeIf(onlyTheirs::remove);
         expect(site, ours.key, onlyOurs, onlyTheirs);
       }
@@ -268,13 +274,9 @@ public final class StandbyAudit {
     return List.of(terms.claimed().forgetBefore(fromMs), terms.limit().forgetBefore(fromMs));
   }
 
-  private static List<String> eventsOf(KeyState key, SiteId site, long fromMs) {
+  private static List<Known> eventsOf(KeyState key, SiteId site, long fromMs) {
     return key.eventsOf(Set.of(site), Span.from(fromMs)).stream()
-        .map(
-            it ->
-                "%d at %d in beat %d %s"
-                    .formatted(it.seq(), it.timeMs(), it.savedBeat(), valuesOf(it.event())))
-        .sorted()
+        .map(it -> new Known(it.seq(), it.timeMs(), it.savedBeat(), valuesOf(it.event())))
         .toList();
   }
 

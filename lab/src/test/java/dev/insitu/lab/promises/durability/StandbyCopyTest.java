@@ -5,12 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.coordinator.copy.Holdings;
 import dev.insitu.coordinator.ingress.Sieve;
+import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.shard.ShardBatch;
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.World;
+import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
@@ -21,6 +27,9 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby gets what it lacks from the active team, and nothing from the sites. */
 class StandbyCopyTest {
@@ -95,6 +104,21 @@ class StandbyCopyTest {
     }
   }
 
+  private static LaneState laneAt(CoordinatorMachine machine, String key) {
+    return machine
+        .coordinator()
+        .holdings()
+        .dispatcher()
+        .shard(Shards.of(key))
+        .peekLanes()
+        .iterator()
+        .next();
+  }
+
+  private static KeyState keyAt(CoordinatorMachine machine, String key) {
+    return laneAt(machine, key).peek(key);
+  }
+
   private List<String> alertedKeys() {
     return stage.alerts().stream().map(Command.Alert::key).toList();
   }
@@ -103,12 +127,12 @@ class StandbyCopyTest {
   void aNewStandbyKnowsWhatWasSaidBeforeItAndAsksNoSite() {
     begin(Stage.RULES, 3, world -> {});
     call("s0", phones(0, 300), 0.9);
-    call("s1", phones(300, 2_000), 0.01);
+    call("s1", phones(300, 2_000), 0.3);
     stage.pass(15_000);
     restatements = 0;
     restartOtherTeams();
     awaitWarm();
-    stage.pass(10_000);
+    stage.pass(15_000);
     assertThat(stage.world.standbyAudit.compared()).isGreaterThan(2_000);
 
     active().forEach(Machine::kill);
@@ -145,7 +169,7 @@ class StandbyCopyTest {
     call("s0", phones(0, 1_000), 0.9);
     stage.pass(3_000);
     CoordinatorMachine member = standby().get(1);
-    long lost = member.coordinator().ownedShards();
+    long lost = member.coordinator().heldShards();
     copiedShards.clear();
 
     member.kill();
@@ -159,20 +183,204 @@ class StandbyCopyTest {
   }
 
   @Test
-  void theAuditFindsAStatementThatOnlyTheStandbyHas() {
+  void whatACutOffSiteHasSaidComesAlong() {
     begin(Stage.RULES, 1, world -> {});
-    Holdings standby = standby().get(0).coordinator().holdings();
-    Statement claim =
-        new Statement.Claim(
-            0, "+1", Statement.ALL_RULES, stage.active().nowMs(), Lane.STANDARD_CLAIM);
-    standby
+    call("s0", phones(0, 50), 0.9);
+    call("s0", phones(50, 500), 0.3);
+    stage.pass(3_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    call("s1", phones(0, 50), 0.9);
+    stage.pass(15_000);
+    restartOtherTeams();
+    awaitWarm();
+    long compared = stage.world.standbyAudit.compared();
+    stage.pass(15_000);
+    assertThat(stage.world.standbyAudit.compared() - compared).isGreaterThanOrEqualTo(600);
+    assertThat(stage.alerts()).isEmpty();
+
+    stage.active().kill();
+    stage.pass(3_000);
+    restatements = 0;
+    stage.heal("s0");
+    stage.pass(5_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 50));
+    assertThat(restatements).isZero();
+  }
+
+  /** The pieces are so small that the copy takes many seconds, during which the phones call on. */
+  @ParameterizedTest
+  @CsvSource({"nobody, 0", "owner, 1000", "owner, 4000", "taker, 2000", "link, 2000", "site, 2000"})
+  void aFailureInMidCopyLosesNoMatch(String victim, int afterMs) {
+    begin(
+        Stage.RULES,
+        2,
+        world -> world.pieceLimits = new PieceLimits(1 << 20, 128, Long.MAX_VALUE, Long.MAX_VALUE));
+    call("s0", phones(0, 2_000), 0.9);
+    stage.pass(15_000);
+    List<CoordinatorMachine> team = standby();
+    stage.world.coordinators.stream()
+        .filter(it -> !it.coordinator().isActive() && !team.contains(it))
+        .limit(1)
+        .forEach(Machine::kill);
+    team.get(0).kill();
+    team.get(0).start();
+    Runnable mend = () -> {};
+    for (int step = 0; step < 100; step++) {
+      if (step * 100 == afterMs + 1_000) {
+        assertThat(Long.bitCount(heldByStandby())).isLessThan(Shards.COUNT);
+        mend = fail(victim, team.get(0));
+      }
+      call("s1", phones(10 * step, 10), 0.9);
+      call("s2", phones(2_000 + 10 * step, 10), 0.9);
+      stage.pass(100);
+    }
+    mend.run();
+    stage.world.coordinators.stream().filter(it -> !it.isUp()).forEach(Machine::start);
+    stage.pass(10_000);
+    awaitWarm();
+    stage.pass(15_000);
+    active().forEach(Machine::kill);
+    call("s1", phones(1_000, 2_000), 0.9);
+    stage.pass(10_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 3_000));
+  }
+
+  /** Returns the step that mends a cut. */
+  private Runnable fail(String victim, CoordinatorMachine taker) {
+    switch (victim) {
+      case "owner" -> active().forEach(Machine::kill);
+      case "taker" -> {
+        taker.kill();
+        taker.start();
+      }
+      case "link" -> {
+        String from = stage.active().location;
+        stage.world.fabric.cut(from, taker.location);
+        return () -> stage.world.fabric.heal(from, taker.location);
+      }
+      case "site" -> {
+        stage.cut("s2");
+        return () -> stage.heal("s2");
+      }
+      default -> {}
+    }
+    return () -> {};
+  }
+
+  @Test
+  void keysOnTheOwnersDiskComeAlong() {
+    begin(
+        Stage.RULES,
+        1,
+        world -> world.pieceLimits = new PieceLimits(1 << 20, 1 << 20, Long.MAX_VALUE, 1_000));
+    call("s0", phones(0, 1_000), 0.9);
+    stage.pass(15_000);
+    assertThat(stage.active().coordinator().spilledBytes()).isGreaterThan(30_000);
+    restartOtherTeams();
+    awaitWarm();
+    restatements = 0;
+
+    stage.active().kill();
+    call("s1", phones(0, 1_000), 0.9);
+    stage.pass(3_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 1_000));
+    assertThat(restatements).isZero();
+  }
+
+  @Test
+  void aKeyThatIsTooLargeForTheHeapComesWithAllItsEvents() {
+    begin(Stage.RULES.replace(">= 2", ">= 1500"), 1, world -> world.eventsOfOneKey = 256);
+    for (int step = 0; step < 30; step++) {
+      stage.call(SITES.get(step % 3), 50, 1);
+      stage.pass(500);
+    }
+    stage.pass(10_000);
+    assertThat(keyAt(stage.active(), "+1").isPaged()).isTrue();
+    restartOtherTeams();
+    awaitWarm();
+
+    KeyState copied = keyAt(standby().get(0), "+1");
+    assertThat(copied.heldEvents()).isLessThan(256);
+    assertThat(List.copyOf(copied.events()))
+        .hasSize(1_500)
+        .isEqualTo(List.copyOf(keyAt(stage.active(), "+1").events()));
+  }
+
+  @Test
+  void windowsThatHaveYetToFallDueComeAlong() {
+    begin(
+        Stage.RULES
+            .replace("COUNT(*) >= 2", "COUNT(*) = 1")
+            .replace("0.6;", "0.6 SETTLE 2 MINUTES;"),
+        1,
+        world -> {});
+    call("s0", phones(0, 500), 0.9);
+    stage.pass(15_000);
+    restartOtherTeams();
+    awaitWarm();
+    stage.pass(30_000);
+
+    stage.active().kill();
+    stage.pass(3_000);
+    assertThat(stage.alerts()).isEmpty();
+    stage.pass(70_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 500));
+  }
+
+  /** Only the standby hears of a high claim, so nobody answers its pull. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandbyDropsTheWindowsThatTheOwnersCheckpointsHavePassed(boolean isBusy) {
+    begin(Stage.RULES, 1, world -> world.liars.add("s0"));
+    CoordinatorMachine standby = standby().get(0);
+    long fromMs = standby.nowMs();
+    plant(
+        standby, new Statement.Claim(0, "+1", Statement.ALL_RULES, fromMs, WeightLevel.UNLIMITED));
+    stage.pass(5_000);
+    assertThat(laneAt(standby, "+1").undecidedFromMs("+1")).isEqualTo(fromMs);
+
+    for (int second = 0; second < 40; second++) {
+      if (isBusy) {
+        plant(
+            standby,
+            new Statement.Claim(
+                0, "+1", Statement.ALL_RULES, standby.nowMs(), WeightLevel.UNLIMITED));
+      }
+      stage.pass(1_000);
+    }
+
+    assertThat(laneAt(standby, "+1").undecidedFromMs("+1"))
+        .isBetween(
+            isBusy ? fromMs + 10_000 : Time.MAX_TIME,
+            isBusy ? standby.nowMs() - 10_000 : Time.MAX_TIME);
+  }
+
+  private static void plant(CoordinatorMachine machine, Statement statement) {
+    Holdings holdings = machine.coordinator().holdings();
+    SiteStream stream = holdings.streams().all().get(0);
+    holdings
         .dispatcher()
         .add(
-            standby.streams().all().get(0).site,
-            List.of(claim),
-            new Sieve.Source(0, 0, Shards.ALL, 0, ShardBatch.Kind.NEWS));
+            stream.site,
+            List.of(statement),
+            new Sieve.Source(
+                stream.cursor, stream.cursor, Shards.ALL, stream.closedBeat, ShardBatch.Kind.NEWS));
+  }
 
-    assertThatThrownBy(() -> stage.pass(10_000))
+  @Test
+  void theAuditFindsAStatementThatOnlyTheStandbyHas() {
+    begin(Stage.RULES, 1, world -> {});
+    plant(
+        standby().get(0),
+        new Statement.Claim(
+            0, "+1", Statement.ALL_RULES, stage.active().nowMs(), Lane.STANDARD_CLAIM));
+
+    assertThatThrownBy(() -> stage.pass(15_000))
         .hasMessageContaining("from s0 for +1, but the owner has");
   }
 }
