@@ -39,6 +39,11 @@ public final class ShardTaker implements Sieve {
   private static final long NOT_YET_INTERVAL_MS = 300;
   private static final long REPEAT_MS = Timeouts.ALERT_DEADLINE_MS;
 
+  /**
+   * A team that has just been promoted is left alone for so long, as it has alerts to catch up on.
+   */
+  private static final long SPARED_MS = 3 * Timeouts.ALERT_DEADLINE_MS / 2;
+
   /** The questions for one {@link IncomingCopy}. */
   private static final class Transfer {
     final IncomingCopy copy;
@@ -74,6 +79,8 @@ public final class ShardTaker implements Sieve {
   private long wanted;
 
   private List<String> owners = List.of();
+  private long epoch;
+  private long epochMs = Time.MIN_TIME;
 
   private long held;
 
@@ -127,6 +134,8 @@ public final class ShardTaker implements Sieve {
   /** Call it when the view has changed, before any shard is assigned by it. */
   public void follow(ClusterView view, long nowMs) {
     wanted = view.standby().owned();
+    epochMs = epoch == view.assignment().epoch() ? epochMs : nowMs;
+    epoch = view.assignment().epoch();
     if (!owners.equals(view.assignment().owners())) {
       owners = view.assignment().owners();
       pace = new CopyPace();
@@ -195,7 +204,8 @@ public final class ShardTaker implements Sieve {
     transfers().forEach(it -> advance(it, unfinished, nowMs));
     held = findHeld();
     completed = (completed | held) & own.dispatcher().owned();
-    long lacking = wanted & ~held & ~transferring;
+    long lacking =
+        Math.abs(nowMs - epochMs) < SPARED_MS ? Shards.NONE : wanted & ~held & ~transferring;
     long underWay = transfers().filter(it -> !it.copy.hasAllKeys()).count();
     for (; lacking != Shards.NONE && underWay < MOST_UNDER_WAY; underWay++) {
       lastBegun =
