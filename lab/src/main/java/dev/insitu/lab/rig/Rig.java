@@ -92,6 +92,7 @@ public final class Rig implements AutoCloseable {
     Client client = new Client(cluster);
     listener = board::told;
     sites.play(timetable);
+    crew.start(() -> lendSitesAllCores(timetable));
     new Probes(timetable, coordinators, client, board, findings).start(crew);
     new Mishaps(timetable, cluster, coordinators, client, board, findings).start(crew);
     List<Row> rows =
@@ -135,6 +136,19 @@ public final class Rig implements AutoCloseable {
       }
     }
     cores.confine(cluster.networkPid(), cores.shared());
+  }
+
+  /** The history takes more than the shared cores, and a site that is 5 s late is left out. */
+  private void lendSitesAllCores(Timetable timetable) throws IOException, InterruptedException {
+    List<Long> pids = new ArrayList<>(sites.pids());
+    pids.add(cluster.networkPid());
+    for (long pid : pids) {
+      cores.confine(pid, cores.all());
+    }
+    Clock.sleepUntil(timetable.startMs() - Timetable.WARM_UP_MS / 3);
+    for (long pid : pids) {
+      cores.confine(pid, cores.shared());
+    }
   }
 
   /** A coordinator compiles its code just after it starts, which would take the sites' cores. */

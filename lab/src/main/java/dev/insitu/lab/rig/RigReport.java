@@ -54,6 +54,11 @@ public final class RigReport {
     add(
         "the sites and the network lagged by at most %,d ms%s",
         lagMs, lagMs > TOLERABLE_LAG_MS ? ", so this machine was too busy for the run" : "");
+    long stallMs =
+        highest(allRows.stream().filter(row -> !rows.contains(row)).toList(), Row::stallMs);
+    if (stallMs > TOLERABLE_LAG_MS) {
+      add("before second 0 they stalled for up to %,d ms, which can get them named", stallMs);
+    }
     double foreignCores =
         (double) sum(rows, row -> row.spent().foreignMs())
             / Math.max(1, sum(rows, row -> row.spent().spanMs()));

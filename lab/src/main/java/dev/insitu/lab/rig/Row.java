@@ -123,6 +123,11 @@ record Row(
     return Math.max(news.slowestMs(), spent.networkLagMs());
   }
 
+  /** The same without the making of calls, for which no report waits. */
+  long stallMs() {
+    return Math.max(news.longestMs().getOrDefault(SiteNews.Delay.THREAD, 0L), spent.networkLagMs());
+  }
+
   static String percentile(List<Long> values, int percent) {
     return values.stream()
         .sorted()
