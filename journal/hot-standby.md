@@ -1,0 +1,73 @@
+# A hot standby
+
+## The problem
+An alert is due in 2 s, also through a failover. On the rig, with 400 sites and 10 million phones in a storm, the loss of the active location made a sixth to a fifth of a run's alerts late, by up to 48 s.
+A cold successor can't be on time. Its snapshot takes 10 s of each site's line, and the storm's lookups would fill that line by themselves. [Pacing](pacing-a-load.md) and [rationing](rationed-lookups.md) had only made the load end.
+[An earlier warm design](warm-or-cold-successor.md) copied the near keys, evaluated nothing, and still had to load.
+
+## The idea
+The standby reads the same numbered reports and runs the same code. It is a second owner whose requests and proposals are lost, and the design already survived that.
+[Who is promoted](who-is-warm.md) and how a new standby gets its keys have entries of their own. This one is about the feed and the promotion.
+
+## The trial
+A patch of 500 lines on 4f05f160 relayed each gateway's reports once a beat, and loaded the standby from the sites. It was never merged. These runs of
+`rig --lose 2=s7 --kill 20=active-location --down 100 --seconds 70 --matches 20` took turns on 32 idle cores, with seeds 91740 to 91742.
+
+| | 4f05f160 | the trial |
+| --- | --- | --- |
+| late, of 1,400 | 289, 233, 229 | 3, 322, 6 |
+| slowest alert, s | 49, 49, 50 | 2.1, 10.3, 2.3 |
+| the load, s | 41, 37, 35 | 1.3, 2.3, 1.3 |
+| bytes per 1,000 events, over the run | 4,458, 4,481, 4,398 | 1,113, 1,447, 950 |
+| the same just before the kill | 1,003 to 1,092 | 1,290 to 1,386, in the first and third |
+| alerts that named a healthy site | none seen | 0, 30, 22 |
+
+In the trial's second run the rig's own sites were up to 19 s behind. On 16 cores with round trips of 150 ms, 34 of 800 alerts were late, by up to 1.5 s. With it, 27 of the lab's 581 tests failed.
+
+### Why it named healthy sites
+They seemed to be all the sites of one gateway, and far from the takeover. We guessed that the relay stalled a gateway and its counterpart together, so that two locations found the sites silent. That was wrong.
+
+We ran the trial on 16 crowded cores, and printed the cause whenever a site was left out. The sample again had 30 such findings. Every site had been left out before second 0, while the history was loaded at four times its speed,
+because its reports were over 5 s late. None was found silent, and none was named in the measured part.
+The late sites were those of a few of the rig's threads. The trial had given the standby a third of the sites' cores, and the report's line on lag left the history out, while the sample did not.
+It looked like one gateway because the rig deals sites to processes by their numbers, and gateways go by a number's lowest bits.
+
+Now the sites may use all cores during the history, and the report tells of their stalls in it. We did not look into the trial's runs on 32 cores again, so for those this is an inference.
+
+Reading the code showed a second way, which that run did not take. A standby's pulls never leave it, and `OwedPulls` counted them as unanswered. Just after a promotion that could bar a site for 30 s.
+`Frontiers` now counts nothing from before the promotion.
+
+## Decisions
+
+### Where the feed starts and ends
+| option | for | against |
+| --- | --- | --- |
+| from each active owner to the standby's owner of the same shards | The standby gets just what the owner took in. | The standby's members stop at different reports of a site. A gateway can subscribe from only one, so the others would have a hole at every promotion. |
+| from each gateway to each of the standby's owners | It saves a hop. | The same if a gateway dies between two of its messages, and three times the headers. |
+| **from each gateway to the site's gateway in the standby** | The whole team stops at the same report. | A hop more. |
+
+Only the last was built. The standby's gateway keeps nothing. A member that sees a hole asks the active gateway itself, which rewinds that site for the whole team, and the others drop the repeats.
+So one mechanism covers a broken link between locations, a lost share within the team, and a new gateway. Cheaper feeds can take its place behind `StandbyFeed`.
+
+### A demoted team is ahead
+It has read up to a second more than the standby had. The new gateway subscribes from further back, and the site used to merge those reports into one message, which the demoted team could neither use nor skip.
+Applying the overlap twice might be harmless, but we could not show that for pushes that are taken back. A site already kept the ends of its last 32 messages for each path, and now all its paths share them.
+
+### Proposals
+The trial kept the standby's commands, and sent them at a promotion. Now it keeps none. Each ticket ends as lost after a beat or two, and all end at a promotion.
+The shards then do what they do after any lost append: look at the log, and propose what is still due. So nothing stale is sent, and no code knows which commands a standby may make.
+
+### The sites' events
+A promoted owner must log the events that the last one had not, or a window that a cut-off site has a part in could be alerted without it. The trial kept every event until the owner's checkpoint passed it, and logged all of those again: 4 to 14 s of a storm.
+Its reports had caught up 320 ms after the promotion, but its proposals were backed up for 2 s.
+
+Now the standby notes a fingerprint of each event in the log's blocks, and drops what it has seen there. The checkpoint is only the fallback, for events that the two owners have grouped differently.
+We also thought of having the owners tell the standby how far they have logged. That needs a message from each owner to each of the standby's, and a question to every shard in each beat.
+
+### A site that is cut off at the same moment
+The log can be ahead of the feed. If the site is then gone, the promoted owner would take its keys for complete, and not list a match that only the log knows of. Such a site is now *absent*, as after a cold takeover.
+Treating every unheard site so would have cost a snapshot after each promotion, since some site is always away. So a gateway relays an empty report in each beat for a site that it has given up.
+A standby that has had one, with no block of that site in the log since, knows that it lacks nothing.
+
+## Results
+Still to be measured.
