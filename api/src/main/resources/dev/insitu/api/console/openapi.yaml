@@ -1386,7 +1386,7 @@ components:
         detail: {type: string, description: The state in words.}
         team: {type: string, description: "The standby, if there is one."}
         shards: {type: integer, description: How many of the 64 it holds.}
-        behind_ms: {type: integer, description: "How far it is behind the present, rounded down to half a second."}
+        behind_ms: {type: integer, description: "How far it is behind the active team, rounded down to half a second."}
         joining: {type: array, items: {type: string}, description: "The members of those two teams that run, but have yet to take their shards."}
     Overview:
       type: object

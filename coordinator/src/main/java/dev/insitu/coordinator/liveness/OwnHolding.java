@@ -7,10 +7,10 @@ import dev.insitu.protocol.message.MemberStatus.Holding;
 /** Works out what this coordinator says of its own shards. */
 final class OwnHolding {
   /**
-   * A standby that is further behind is not warm. That is longer than it takes to notice a failure
-   * in the active team, during which the standby is fed nothing.
+   * A standby that is further behind the active team is not warm. Reading so much again takes less
+   * than all but the smallest loads.
    */
-  static final long MOST_BEHIND_MS = Timeouts.PATIENCE_MS;
+  private static final long MOST_BEHIND_MS = Timeouts.PATIENCE_MS;
 
   private record Report(long shards, long readMs) {}
 
@@ -28,6 +28,9 @@ final class OwnHolding {
    */
   private long vouched = Shards.NONE;
 
+  /** The most that the active team has said that it has read. A slow site holds both teams up. */
+  private long activeReadMs = Time.MIN_TIME;
+
   void report(long shards, long readMs) {
     report = new Report(shards, readMs);
   }
@@ -40,8 +43,10 @@ final class OwnHolding {
     handover = new Request(epoch, clusterMs);
   }
 
-  void vouch(ClusterView view, long heldByActive) {
+  /** Takes what the active team says that it holds, and up to when it has read the sites. */
+  void compare(ClusterView view, long heldByActive, long readByActiveMs, long clusterMs) {
     vouched = view.work().owned() & (vouched | held | heldByActive);
+    activeReadMs = Math.min(clusterMs, Math.max(activeReadMs, readByActiveMs));
   }
 
   /**
@@ -55,11 +60,11 @@ final class OwnHolding {
         view.work().owned()
             & (view.isStandby() ? latest.shards() & vouched : latest.shards() | held);
     long behindMs =
-        view.isStandby() && held != Shards.NONE ? Math.max(0, clusterMs - latest.readMs()) : 0;
+        view.isStandby() && held != Shards.NONE ? Math.max(0, activeReadMs - latest.readMs()) : 0;
     return new Holding(
         isLeaving ? Shards.NONE : held,
         behindMs - behindMs % (Timeouts.ALERT_DEADLINE_MS / 4),
-        behindMs <= MOST_BEHIND_MS + view.slackMs(),
+        behindMs <= MOST_BEHIND_MS,
         asked.epoch() == epoch && Math.abs(clusterMs - asked.atMs()) < Timeouts.HANDOVER_MS);
   }
 }

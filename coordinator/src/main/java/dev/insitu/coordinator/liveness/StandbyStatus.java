@@ -11,7 +11,7 @@ import java.util.List;
  * @param active the name of the active team, or empty while none serves
  * @param team that of the standby, or empty
  * @param shards how many of them it holds
- * @param behindMs how far its slowest member is behind the present, in steps of half a second
+ * @param behindMs how far its slowest member is behind the active team, in steps of half a second
  * @param joining the members of those two teams that run, but have yet to take their shards
  */
 public record StandbyStatus(

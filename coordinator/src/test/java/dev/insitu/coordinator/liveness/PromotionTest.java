@@ -115,6 +115,16 @@ class PromotionTest {
   }
 
   @Test
+  void aSiteThatHoldsBothTeamsUpMakesNoStandbyCold() {
+    for (; teams.sitesLagMs < 20_000; teams.sitesLagMs += 100) {
+      teams.pass(100);
+    }
+    teams.kill("a1");
+    teams.pass(PROMOTED_MS);
+    assertThat(teams.turns).containsExactly("a", "b");
+  }
+
+  @Test
   void aMemberThatReturnsToTheActiveTeamMakesNothingCold() {
     teams.kill("a1");
     teams.pass(SETTLED_MS);

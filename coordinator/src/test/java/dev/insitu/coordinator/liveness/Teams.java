@@ -2,6 +2,7 @@ package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.MemberStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import java.util.ArrayList;
@@ -48,7 +49,9 @@ final class Teams {
         held |= view.isStandby() ? owned & heldByActive() : owned;
         loads += view.isStandby() ? 0 : 1;
       }
-      tracker.reportHeld(held, nowMs - (view.isStandby() ? lagMs : 0));
+      long beat = topology.beatOf(nowMs - sitesLagMs) - 1;
+      tracker.report(new MemberStatus.Ingress(beat, List.of(), List.of(), List.of()));
+      tracker.reportHeld(held, topology.timeOf(view.heardBeat()) - lagMs);
     }
   }
 
@@ -64,6 +67,7 @@ final class Teams {
 
   BiPredicate<String, String> loses = (from, to) -> false;
   long lagMs = 600;
+  long sitesLagMs;
 
   /** How often an active member has had to load from the sites. */
   int loads;

@@ -82,7 +82,7 @@ public record MemberStatus(
    * What a member could go on with, and load nothing.
    *
    * @param shards those of its {@link Shards} of which it knows all that the sites have said
-   * @param behindMs how far a standby's reading is behind the present
+   * @param behindMs how far a standby's reading is behind that of the active team
    * @param isCurrent whether that is little enough for a promotion
    * @param asksHandover whether an operator has told it that the standby is to end this epoch
    */

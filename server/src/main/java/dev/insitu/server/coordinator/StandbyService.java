@@ -47,7 +47,7 @@ final class StandbyService implements StandbyApi {
         "insitu_standby_shards", "The shards that the standby team holds", () -> status().shards());
     metrics.gauge(
         "insitu_standby_behind_seconds",
-        "How far the standby team is behind the present, rounded down to half a second",
+        "How far the standby team is behind the active one, rounded down to half a second",
         () -> status().behindMs() / 1000.0);
   }
 
