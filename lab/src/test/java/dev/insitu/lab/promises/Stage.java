@@ -41,6 +41,9 @@ public final class Stage {
       WHERE premium HAVING COUNT(*) >= 2 WITH PROBABILITY >= 0.6;
       """;
 
+  /** The settings for a test of the cold takeover. */
+  public static final Consumer<World> NO_STANDBY = world -> world.hasStandby = false;
+
   public final World world;
   private final Map<Long, Command.Published> records = new TreeMap<>();
   private final Map<Command.Published, Long> servedMs = new HashMap<>();

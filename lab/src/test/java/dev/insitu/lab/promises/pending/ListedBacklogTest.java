@@ -26,7 +26,10 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** What clients are told while the coordinators work off the backlog of a site that is back. */
+/**
+ * What clients are told while the coordinators work off the backlog of a site that is back. The
+ * takeovers here are cold, and {@link PendingAfterAPromotionTest} has the warm ones.
+ */
 class ListedBacklogTest {
   private static final long SMALL_BUDGET_BYTES = 300_000;
 
@@ -277,7 +280,7 @@ class ListedBacklogTest {
   void aPageOfOneKeyThatHasOneRulesWindowDoesNotLeaveOutAnotherRulesMatch() {
     String busy = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
     String plain = busy.replace("busy", "plain").replace("WHERE premium", "WHERE NOT premium");
-    Stage stage = new Stage(Stage.RULES + plain, 1, Plan.CENTRAL, hardware(100), world -> {});
+    Stage stage = new Stage(Stage.RULES + plain, 1, Plan.CENTRAL, hardware(100), Stage.NO_STANDBY);
     stage.call("s0", 1, 1);
     stage.pass(2_000);
     stage.cut("s0");
@@ -346,7 +349,7 @@ class ListedBacklogTest {
             1,
             Plan.ADAPTIVE,
             hardware(100),
-            world -> world.budgetBytes = SMALL_BUDGET_BYTES);
+            Stage.NO_STANDBY.andThen(world -> world.budgetBytes = SMALL_BUDGET_BYTES));
     returnAfterATakeover(stage, twice(phones(2_000)));
     stage.pass(9_000);
 
@@ -389,7 +392,7 @@ class ListedBacklogTest {
   @Test
   void keysThatWaitOverAMinuteForTheirLookupsLeaveNoGap() {
     String rules = Stage.RULES.replace("COUNT(*) >= 2", "COUNT(DISTINCT site) >= 3");
-    Stage stage = new Stage(rules, 1, Plan.ADAPTIVE, hardware(500), world -> {});
+    Stage stage = new Stage(rules, 1, Plan.ADAPTIVE, hardware(500), Stage.NO_STANDBY);
     stage.pass(15_000);
     stage.cut("s0");
     stage.pass(3_000);
@@ -412,7 +415,7 @@ class ListedBacklogTest {
         1,
         Plan.ADAPTIVE,
         hardware(slowdown),
-        world -> world.budgetBytes = budgetBytes);
+        Stage.NO_STANDBY.andThen(world -> world.budgetBytes = budgetBytes));
   }
 
   private static Hardware hardware(int slowdown) {

@@ -28,7 +28,7 @@ class PendingInAStormTest {
 
   @Test
   void theWholeListIsAnsweredSoonAfterATakeoverDuringACut() {
-    Stage stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, hardware(40), world -> {});
+    Stage stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, hardware(40), Stage.NO_STANDBY);
     for (int first = 0; first < PHONES; first += BATCH) {
       for (String site : List.of("s0", "s1")) {
         stage.save(site, phones.subList(first, first + BATCH), 0.7, stage.active().nowMs());
@@ -55,7 +55,7 @@ class PendingInAStormTest {
   void theListDoesNotWaitForTheLookupsOfALongReplay() {
     Stage stage =
         new Stage(
-            Stage.RULES.replace(">= 2 ", ">= 20 "), 1, Plan.CENTRAL, hardware(6), world -> {});
+            Stage.RULES.replace(">= 2 ", ">= 20 "), 1, Plan.CENTRAL, hardware(6), Stage.NO_STANDBY);
     storm(stage, 30_000);
     for (int takeover = 1; takeover <= 6; takeover++) {
       CoordinatorMachine owner = stage.active();
@@ -128,7 +128,7 @@ class PendingInAStormTest {
             1,
             Plan.CENTRAL,
             hardware(slowdown),
-            world -> {});
+            Stage.NO_STANDBY);
     storm(stage, 5_000);
     stage.cut("s0");
     storm(stage, 5_000);
