@@ -110,6 +110,7 @@ class AnalystTest {
       StatusTour tour = new StatusTour(cluster, browser);
       tour.seeThatThePendingListIsUnknownWhileItsCallFails();
       tour.seeThatThePageIsOutOfDateWhileItsCoordinatorIsSilent();
+      tour.seeWhetherTheStandbyIsWarm();
       tour.seeThePendingListKeptBehindTheRules();
       tour.turnThePagesOfThePendingList();
       tour.seeFourHundredSites();

@@ -48,6 +48,22 @@ final class StatusTour {
     assertThat(page.locator("#health")).containsText("sites reachable");
   }
 
+  void seeWhetherTheStandbyIsWarm() {
+    assertThat(page.locator("#teams")).containsText("is warm, and");
+    browser.photograph("standby");
+    String call = "**/v1/overview*";
+    page.route(
+        call,
+        route ->
+            route.fulfill(
+                new Route.FulfillOptions()
+                    .setBody(route.fetch().text().replace("\"warm\"", "\"copying\""))));
+    assertThat(page.locator("#teams .pending")).hasText("copying");
+    assertThat(page.locator("#health")).containsText("no warm standby");
+    page.unroute(call);
+    assertThat(page.locator("#health")).not().containsText("no warm standby");
+  }
+
   void seeThePendingListKeptBehindTheRules() {
     String call = "**/v1/pending*";
     String list =
