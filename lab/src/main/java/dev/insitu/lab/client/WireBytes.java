@@ -1,5 +1,6 @@
 package dev.insitu.lab.client;
 
+import dev.insitu.protocol.proto.CopyPiece;
 import dev.insitu.protocol.codec.link.KindBytes;
 import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
@@ -44,7 +45,7 @@ public record WireBytes(
   }
 
   private static boolean isBetweenLocations(String kind) {
-    return kind.startsWith(KindBytes.OF_LOG) || kind.equals(Message.Fed.class.getSimpleName());
+    return kind.startsWith(KindBytes.OF_LOG) || kind.equals(Message.Fed.class.getSimpleName()) || kind.equals(CopyPiece.class.getSimpleName());
   }
 
   private double per1000(long bytes) {
