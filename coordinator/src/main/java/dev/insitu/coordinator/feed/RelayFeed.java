@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.feed;
 
+import java.util.Set;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
@@ -120,7 +121,7 @@ public final class RelayFeed implements StandbyFeed {
   }
 
   @Override
-  public void poll(ClusterView view, long nowMs) {
+  public void poll(ClusterView view, boolean isBusy, long nowMs) {
     askForRewinds(view);
     if (!view.assignment().active()) {
       buffers.clear();
@@ -129,7 +130,7 @@ public final class RelayFeed implements StandbyFeed {
     long nowBeat = Math.floorDiv(nowMs + beatMs / 3, beatMs);
     boolean isNewBeat = nowBeat != beat;
     beat = nowBeat;
-    isDue = (isDue || isNewBeat) && !relay(view);
+    isDue = (isDue || isNewBeat) && !relay(view, isBusy ? view.unheard() : Set.of());
     if (isNewBeat) {
       trim(nowMs);
     }
@@ -158,14 +159,14 @@ public final class RelayFeed implements StandbyFeed {
   }
 
   /** Returns whether nothing is left. */
-  private boolean relay(ClusterView view) {
+  private boolean relay(ClusterView view, Set<String> postponed) {
     Map<String, Map<SiteId, RelayBuffer>> byGateway = new TreeMap<>();
     buffers.forEach(
         (site, buffer) -> {
           String gateway = view.standby().gatewayOf(positionOf(site));
           if (gateway.isEmpty()) {
             buffer.skipUnsent();
-          } else if (buffer.hasUnsent()) {
+          } else if (buffer.hasUnsent() && !postponed.contains(site.name())) {
             byGateway.computeIfAbsent(gateway, it -> new LinkedHashMap<>()).put(site, buffer);
           }
         });

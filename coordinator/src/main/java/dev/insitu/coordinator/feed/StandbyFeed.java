@@ -33,6 +33,10 @@ public interface StandbyFeed {
   /** Sites have been added, and what it keeps of the others stays. */
   void relist(SiteIds sites, Outlet outlet);
 
-  /** Sends what is due. Call it every few milliseconds. */
-  void poll(ClusterView view, long nowMs);
+  /**
+ * Sends what is due. Call it every few milliseconds.
+ *
+ * @param isBusy whether verdicts wait for this coordinator. The backlogs of unheard sites then wait for those.
+ */
+void poll(ClusterView view, boolean isBusy, long nowMs);
 }

@@ -39,6 +39,7 @@ class RelayFeedTest implements Network {
   private final Map<SiteId, Long> next = new HashMap<>();
   private long nowMs;
   private boolean isCongested;
+private boolean isBusy;
   private int messages;
 
   @Test
@@ -65,7 +66,19 @@ class RelayFeedTest implements Network {
   }
 
   @Test
-  void aRewindBringsOneSiteAgainFromTheReportThatIsWanted() {
+void theBacklogOfAnUnheardSiteWaitsWhileVerdictsDo() {
+isBusy = true;
+publish(BUSY, 1);
+runBeats(2);
+assertThat(fed).containsOnlyKeys(QUIET);
+
+isBusy = false;
+passBeat();
+assertThat(firsts(BUSY)).containsExactly(0L);
+}
+
+@Test
+ void aRewindBringsOneSiteAgainFromTheReportThatIsWanted() {
     runBeats(10);
     fed.clear();
 
@@ -157,13 +170,13 @@ class RelayFeedTest implements Network {
 
   private void passBeat() {
     for (long untilMs = nowMs + BEAT_MS; nowMs < untilMs; nowMs += 20) {
-      standby.poll(viewOf("c1"), nowMs);
-      active.poll(viewOf("c0"), nowMs);
+      standby.poll(viewOf("c1"), false, nowMs);
+      active.poll(viewOf("c0"), isBusy, nowMs);
     }
   }
 
   private static ClusterView viewOf(String node) {
-    return new ClusterView(team(0, node), team(1, node), Set.of(), Set.of(), Set.of(), 0, 0);
+    return new ClusterView(team(0, node), team(1, node), Set.of(), Set.of(), Set.of(BUSY.name()), 0, 0);
   }
 
   private static Assignment team(int location, String node) {
