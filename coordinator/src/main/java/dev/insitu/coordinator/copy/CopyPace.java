@@ -21,11 +21,12 @@ final class CopyPace {
     return bytes;
   }
 
-  void onAnswer(int answerBytes, long tookMs) {
+  /** Only an answer that has used its room shows that there may be more. */
+  void onAnswer(boolean isFull, long tookMs) {
     quickestMs = Math.min(quickestMs, tookMs);
     if (tookMs - quickestMs > MOST_QUEUED_MS) {
       bytes = Math.max(LEAST_BYTES, bytes - bytes / 8);
-    } else if (2 * answerBytes >= bytes) {
+    } else if (isFull) {
       bytes = Math.min(MOST_BYTES, bytes + STEP_BYTES);
     }
   }

@@ -66,6 +66,11 @@ final class IncomingCopy {
     return first != null;
   }
 
+  static boolean endsKeys(CopyPiece piece) {
+    return piece.getMarksList().stream()
+        .anyMatch(mark -> mark.getUntil().equals(KeyPlace.END.bytes()));
+  }
+
   boolean hasAllKeys() {
     return cursorsByRange.containsKey(KeyPlace.END);
   }

@@ -182,7 +182,9 @@ public final class ShardTaker implements Sieve {
       return;
     }
     if (transfer.tries == 1) {
-      pace.onAnswer(piece.getSerializedSize(), nowMs - transfer.askedMs);
+      pace.onAnswer(
+          piece.getStage() == CopyPiece.Stage.KEYS && !IncomingCopy.endsKeys(piece),
+          nowMs - transfer.askedMs);
     }
     transfer.tries = 0;
     transfer.pauseMs = NOT_YET_INTERVAL_MS;
@@ -193,7 +195,7 @@ public final class ShardTaker implements Sieve {
     } else if (piece.getStage() == CopyPiece.Stage.KEYS
         && own.dispatcher().canRead(piece.getCatalog())) {
       transfer.number++;
-      transfer.pauseMs = piece.getSerializedSize() / MOST_BYTES_PER_MS;
+      transfer.pauseMs = limits.bytes(pace.bytes()) / MOST_BYTES_PER_MS;
       transfer.isStoring = true;
       transfer.copy.take(piece, () -> transfer.isStoring = false, nowMs);
     }

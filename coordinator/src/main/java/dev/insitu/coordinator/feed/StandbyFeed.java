@@ -34,9 +34,10 @@ public interface StandbyFeed {
   void relist(SiteIds sites, Outlet outlet);
 
   /**
- * Sends what is due. Call it every few milliseconds.
- *
- * @param isBusy whether verdicts wait for this coordinator. The backlogs of unheard sites then wait for those.
- */
-void poll(ClusterView view, boolean isBusy, long nowMs);
+   * Sends what is due. Call it every few milliseconds.
+   *
+   * @param isBusy whether verdicts wait for this coordinator. The backlogs of unheard sites then
+   *     wait for those.
+   */
+  void poll(ClusterView view, boolean isBusy, long nowMs);
 }

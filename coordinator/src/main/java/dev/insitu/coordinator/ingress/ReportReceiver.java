@@ -73,8 +73,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
 
   /** When a batch last waited long for its shard, while some site was unheard. */
   private long delayedMs = Time.MIN_TIME;
-/** The longest that one has waited since the shards became slow, up to a second. */
-private long longestDelayMs;
+
+  /** The longest that one has waited since the shards became slow, up to a second. */
+  private long longestDelayMs;
 
   public ReportReceiver(
       Topology topology,
@@ -254,8 +255,11 @@ private long longestDelayMs;
   public void poll(BiConsumer<SiteId, Message> toGateway) {
     dispatcher.unread().poll();
     long delayMs = streams.unheard().isEmpty() ? 0 : dispatcher.mailboxDelayMs(nowMs);
-if (delayMs > Timeouts.ROUND_TRIP_MS) {
-longestDelayMs = Math.min(Timeouts.ALERT_DEADLINE_MS / 2, Math.max(delayMs, areShardsSlow() ? longestDelayMs : 0));
+    if (delayMs > Timeouts.ROUND_TRIP_MS) {
+      longestDelayMs =
+          Math.min(
+              Timeouts.ALERT_DEADLINE_MS / 2,
+              Math.max(delayMs, areShardsSlow() ? longestDelayMs : 0));
       delayedMs = nowMs;
     }
     withoutRoom
@@ -279,23 +283,25 @@ longestDelayMs = Math.min(Timeouts.ALERT_DEADLINE_MS / 2, Math.max(delayMs, areS
 
   /**
    * No live statement can pass a backlog in the shards' mailboxes. So while those are slow, a site
-   * that fills them with one gets further credit only when they have applied what it has sent, and the verdicts have had as long as that held them up. Its first report is held against it too, until it has shown whether they are slow.
-*/
+   * that fills them with one gets further credit only when they have applied what it has sent, and
+   * the verdicts have had as long as that held them up. Its first report is held against it too,
+   * until it has shown whether they are slow.
+   */
   private boolean holdsUpShards(SiteStream stream) {
-boolean areSlow = areShardsSlow();
-if (stream.heard || !areSlow && Math.abs(nowMs - stream.resumedMs) > Timeouts.ROUND_TRIP_MS) {
-return false;
-}
-stream.filledMs = dispatcher.quota().fillsMailboxes(stream.site) ? nowMs : stream.filledMs;
-return Math.abs(nowMs - stream.filledMs) <= (areSlow ? longestDelayMs : 0);
+    boolean areSlow = areShardsSlow();
+    if (stream.heard || !areSlow && Math.abs(nowMs - stream.resumedMs) > Timeouts.ROUND_TRIP_MS) {
+      return false;
+    }
+    stream.filledMs = dispatcher.quota().fillsMailboxes(stream.site) ? nowMs : stream.filledMs;
+    return Math.abs(nowMs - stream.filledMs) <= (areSlow ? longestDelayMs : 0);
   }
 
   /** Whether a batch has lately waited long for its shard, while some site was unheard. */
-public boolean areShardsSlow() {
-return Math.abs(nowMs - delayedMs) < Timeouts.ALERT_DEADLINE_MS;
-}
+  public boolean areShardsSlow() {
+    return Math.abs(nowMs - delayedMs) < Timeouts.ALERT_DEADLINE_MS;
+  }
 
-private static long bytesToKeep(Stretch share) {
+  private static long bytesToKeep(Stretch share) {
     return SiteQuota.bytesToKeep(share.statements());
   }
 
@@ -421,9 +427,9 @@ private static long bytesToKeep(Stretch share) {
                 ? ShardBatch.Kind.ANSWERS
                 : ShardBatch.Kind.NEWS));
     recovery.onReports(news.size());
-if (!news.isEmpty() && stream.resumedMs < stream.changedMs) {
-stream.resumedMs = nowMs;
-}
+    if (!news.isEmpty() && stream.resumedMs < stream.changedMs) {
+      stream.resumedMs = nowMs;
+    }
     if (feed == null) {
       overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
     }

@@ -71,12 +71,12 @@ public final class SiteStream {
   public long sharedMs = Time.MIN_TIME;
 
   /** When it first said something after it had become heard or unheard. */
-long resumedMs = Time.MIN_TIME;
+  long resumedMs = Time.MIN_TIME;
 
-/** When its backlog last filled the mailboxes while those were slow. */
-long filledMs = Time.MIN_TIME;
+  /** When its backlog last filled the mailboxes while those were slow. */
+  long filledMs = Time.MIN_TIME;
 
-/** Whether it has spoken of a key or moved a rule's watermark in this beat. */
+  /** Whether it has spoken of a key or moved a rule's watermark in this beat. */
   boolean worked;
 
   /** Its closed beat when it was last judged. */

@@ -8,7 +8,9 @@ import dev.insitu.protocol.proto.CopiedKeys;
 import dev.insitu.protocol.proto.CopyMark;
 import dev.insitu.protocol.proto.CopyPiece;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -42,6 +44,9 @@ final class OutgoingCopy {
 
   private @Nullable CopyPiece lastPiece;
 
+  /** The keys of the piece that is being filled. */
+  private final List<CopiedKeys> runs = new ArrayList<>();
+
   OutgoingCopy(long id, int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
     this.id = id;
     this.shard = shard;
@@ -69,7 +74,8 @@ final class OutgoingCopy {
       piece.addMarks(markAt(now));
     }
     fill(piece, mostBytes, now);
-    lastPiece = piece.setStage(CopyPiece.Stage.KEYS).build();
+    lastPiece = piece.setStage(CopyPiece.Stage.KEYS).setKeys(DeflatedKeys.of(runs)).build();
+    runs.clear();
     return lastPiece;
   }
 
@@ -99,7 +105,7 @@ final class OutgoingCopy {
   private int drain(CopyPiece.Builder piece, int room) {
     while (room > 0 && hasUnsentKeys()) {
       CopiedKeys run = page != null && page.hasNext() ? page.next() : undecided.remove();
-      piece.addKeys(run);
+      runs.add(run);
       room -= run.getSerializedSize();
     }
     if (mark != null && !hasUnsentKeys()) {

@@ -77,7 +77,7 @@ final class ShardCopies {
                 it.getSinceBeat()));
       }
     }
-    for (CopiedKeys run : piece.getKeysList()) {
+    for (CopiedKeys run : DeflatedKeys.read(piece.getKeys())) {
       LaneState lane = lanes.get(run.getLane());
       if (lane != null) {
         CopiedPage.addTo(lane.store(), run, lane.parked()::adopt, this::keepWithinBudget);

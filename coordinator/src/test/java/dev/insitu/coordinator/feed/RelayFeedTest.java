@@ -39,7 +39,7 @@ class RelayFeedTest implements Network {
   private final Map<SiteId, Long> next = new HashMap<>();
   private long nowMs;
   private boolean isCongested;
-private boolean isBusy;
+  private boolean isBusy;
   private int messages;
 
   @Test
@@ -66,19 +66,19 @@ private boolean isBusy;
   }
 
   @Test
-void theBacklogOfAnUnheardSiteWaitsWhileVerdictsDo() {
-isBusy = true;
-publish(BUSY, 1);
-runBeats(2);
-assertThat(fed).containsOnlyKeys(QUIET);
+  void theBacklogOfAnUnheardSiteWaitsWhileVerdictsDo() {
+    isBusy = true;
+    publish(BUSY, 1);
+    runBeats(2);
+    assertThat(fed).containsOnlyKeys(QUIET);
 
-isBusy = false;
-passBeat();
-assertThat(firsts(BUSY)).containsExactly(0L);
-}
+    isBusy = false;
+    passBeat();
+    assertThat(firsts(BUSY)).containsExactly(0L);
+  }
 
-@Test
- void aRewindBringsOneSiteAgainFromTheReportThatIsWanted() {
+  @Test
+  void aRewindBringsOneSiteAgainFromTheReportThatIsWanted() {
     runBeats(10);
     fed.clear();
 
@@ -176,7 +176,8 @@ assertThat(firsts(BUSY)).containsExactly(0L);
   }
 
   private static ClusterView viewOf(String node) {
-    return new ClusterView(team(0, node), team(1, node), Set.of(), Set.of(), Set.of(BUSY.name()), 0, 0);
+    return new ClusterView(
+        team(0, node), team(1, node), Set.of(), Set.of(), Set.of(BUSY.name()), 0, 0);
   }
 
   private static Assignment team(int location, String node) {

@@ -1,8 +1,8 @@
 package dev.insitu.lab.client;
 
-import dev.insitu.protocol.proto.CopyPiece;
 import dev.insitu.protocol.codec.link.KindBytes;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.CopyPiece;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
@@ -45,7 +45,9 @@ public record WireBytes(
   }
 
   private static boolean isBetweenLocations(String kind) {
-    return kind.startsWith(KindBytes.OF_LOG) || kind.equals(Message.Fed.class.getSimpleName()) || kind.equals(CopyPiece.class.getSimpleName());
+    return kind.startsWith(KindBytes.OF_LOG)
+        || kind.equals(Message.Fed.class.getSimpleName())
+        || kind.equals(CopyPiece.class.getSimpleName());
   }
 
   private double per1000(long bytes) {

@@ -47,7 +47,7 @@ class StandbyCopyTest {
               && !it.page().equals(Message.Scan.Page.NONE)) {
             restatements++;
           } else if (message instanceof Message.Envelope it
-              && it.body().getCopyPiece().getKeysCount() > 0) {
+              && !it.body().getCopyPiece().getKeys().isEmpty()) {
             copiedShards.merge(
                 to.name, Shards.only(it.body().getCopyPiece().getShard()), (a, b) -> a | b);
           }

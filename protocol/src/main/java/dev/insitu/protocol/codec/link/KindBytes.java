@@ -1,7 +1,7 @@
 package dev.insitu.protocol.codec.link;
 
-import dev.insitu.protocol.proto.CopyPiece;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.CopyPiece;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,8 +15,12 @@ public final class KindBytes {
   private final Map<Class<?>, DoubleAdder> bytes = new ConcurrentHashMap<>();
 
   public void add(Object encoded, double itsBytes) {
-    boolean isCopy = encoded instanceof Message.Envelope it && (it.body().hasCopyPiece() || it.body().hasCopyQuestion());
-bytes.computeIfAbsent(isCopy ? CopyPiece.class : encoded.getClass(), unused -> new DoubleAdder()).add(itsBytes);
+    boolean isCopy =
+        encoded instanceof Message.Envelope it
+            && (it.body().hasCopyPiece() || it.body().hasCopyQuestion());
+    bytes
+        .computeIfAbsent(isCopy ? CopyPiece.class : encoded.getClass(), unused -> new DoubleAdder())
+        .add(itsBytes);
   }
 
   /** Each kind's name follows the prefix. */
