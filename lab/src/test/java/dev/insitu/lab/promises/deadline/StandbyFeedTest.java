@@ -152,24 +152,27 @@ class StandbyFeedTest {
     assertThat(loggedEvents()).hasSize(before);
   }
 
-  /** Nothing but the log tells the promoted team of the key. */
-  @ParameterizedTest
-  @ValueSource(ints = {0, 3_000})
-  void aMatchThatWasLoggedButNeverFedIsPendingWhileItsSiteIsCutOff(int cutForMs) {
-    loseFeed();
+  /** The other sites' reports are lost meanwhile, so the last owner gives no verdict on it. */
+  @Test
+  void aMatchThatWasLoggedButNeverFedIsPendingWhileItsSiteIsCutOff() {
+    stage.world.fabric.lose(
+        (to, message) ->
+            message instanceof Message.Fed
+                || ((message instanceof Message.Relay relay ? relay.message() : message)
+                        instanceof Message.Reports it
+                    && it.statements().isEmpty()));
     stage.call("s0", 2, 1);
-    stage.pass(620);
-    stage.cut("s0");
-    stage.pass(400 + cutForMs);
+    stage.pass(1_300);
     assertThat(loggedEvents()).isNotEmpty();
+    stage.cut("s0");
     activeTeam().forEach(Machine::kill);
     loseNothing();
-    stage.pass(8_000);
-    int alerted = stage.alerts().size();
+    stage.pass(5_000);
+    assertThat(stage.alerts()).isEmpty();
+    assertThat(pendingKeys()).containsExactly("+1");
 
-    assertThat(alerted == 1 || pendingKeys().contains("+1")).isTrue();
     stage.heal("s0");
-    stage.pass(8_000);
+    stage.pass(5_000);
     assertThat(stage.alerts()).hasSize(1);
     assertThat(pendingKeys()).isEmpty();
   }
