@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.insitu.rules.Event;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
+import java.nio.charset.CharsetDecoder;
+import java.nio.charset.CodingErrorAction;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -19,6 +21,9 @@ public enum BatchFormat {
 
   private static final char BYTE_ORDER_MARK = 0xfeff;
   private static final char REPLACEMENT = 0xfffd;
+
+  /** Half of a surrogate pair, which no value may hold, stands for bytes that spoil one row. */
+  static final char NOT_UTF_8 = 0xdfff;
 
   private final String mediaType;
 
@@ -36,13 +41,17 @@ public enum BatchFormat {
 
   /** Every event of the body, with times in cluster time, or else a {@link BadBatch}. */
   public List<Event> decode(byte[] body, Intake intake) {
+    return decode(body, intake, new RowNotes.Builder(intake));
+  }
+
+  /** The same, with the notes that a site needs to save rows that have ids or may be skipped. */
+  public List<Event> decode(byte[] body, Intake intake, RowNotes.Builder notes) {
     return build(
-        intake,
-        body,
+        new EventBuilder(intake, body, notes),
         events -> {
           switch (this) {
-            case NDJSON -> new JsonDecoder(events).decodeLines(text(body));
-            case CSV -> new CsvDecoder(events).decode(text(body));
+            case NDJSON -> new JsonDecoder(events).decodeLines(text(body, intake));
+            case CSV -> new CsvDecoder(events).decode(text(body, intake));
           }
         });
   }
@@ -55,12 +64,21 @@ public enum BatchFormat {
    */
   public static List<Event> decodeRecord(
       byte[] value, Intake intake, Consumer<Map<String, CharSequence>> leftOut) {
-    return build(
-        intake, value, events -> new JsonDecoder(events).decodeRecord(text(value), leftOut));
+    return decodeRecord(value, intake, new RowNotes.Builder(intake), leftOut);
   }
 
-  private static List<Event> build(Intake intake, byte[] body, Consumer<EventBuilder> decoder) {
-    EventBuilder events = new EventBuilder(intake, body);
+  /** The same, with the notes that a site needs to save rows that have ids. */
+  public static List<Event> decodeRecord(
+      byte[] value,
+      Intake intake,
+      RowNotes.Builder notes,
+      Consumer<Map<String, CharSequence>> leftOut) {
+    return build(
+        new EventBuilder(intake, value, notes),
+        events -> new JsonDecoder(events).decodeRecord(text(value, intake), leftOut));
+  }
+
+  private static List<Event> build(EventBuilder events, Consumer<EventBuilder> decoder) {
     try {
       decoder.accept(events);
     } catch (BadValue bad) {
@@ -70,14 +88,19 @@ public enum BatchFormat {
   }
 
   /** Strict, because a replacement character would quietly merge different keys. */
-  private static String text(byte[] body) {
+  private static String text(byte[] body, Intake intake) {
     String text = new String(body, UTF_8);
     if (text.indexOf(REPLACEMENT) >= 0) {
       CharBuffer sound = CharBuffer.allocate(body.length);
-      if (UTF_8.newDecoder().decode(ByteBuffer.wrap(body), sound, true).isError()) {
+      CharsetDecoder decoder = UTF_8.newDecoder();
+      if (intake.skipsBadRows()) {
+        decoder.onMalformedInput(CodingErrorAction.REPLACE).replaceWith(String.valueOf(NOT_UTF_8));
+      }
+      if (decoder.decode(ByteBuffer.wrap(body), sound, true).isError()) {
         throw new BadBatch(
             1 + sound.flip().chars().filter(c -> c == '\n').count(), "the text is not UTF-8");
       }
+      text = sound.flip().toString();
     }
     return !text.isEmpty() && text.charAt(0) == BYTE_ORDER_MARK ? text.substring(1) : text;
   }

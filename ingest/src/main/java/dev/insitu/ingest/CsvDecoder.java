@@ -34,7 +34,13 @@ final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
     try {
       if (rows.hasNext()) {
         int[] columns = rows.next().readHeader();
-        rows.forEachRemaining(row -> row.readRow(columns));
+        while (rows.hasNext()) {
+          try {
+            rows.next().readRow(columns);
+          } catch (BadBatch | BadValue bad) {
+            events.reject(bad);
+          }
+        }
       }
     } catch (CsvParseException malformed) {
       Matcher line = LINE_IN_MESSAGE.matcher(malformed.getMessage());
@@ -92,10 +98,14 @@ final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
     }
     for (int i = 0; i < columns.length; i++) {
       Characters cell = cell(i);
-      if (columns[i] != EventBuilder.TIME) {
+      if (columns[i] >= 0) {
         events.row().readCell(columns[i], cell);
       } else if (cell != null && !cell.isEmpty()) {
-        events.setTime(RowReader.wholeNumber("time", cell));
+        if (columns[i] == EventBuilder.ID) {
+          events.setId(cell.toString());
+        } else {
+          events.setTime(RowReader.wholeNumber("time", cell));
+        }
       }
     }
     events.endEvent();

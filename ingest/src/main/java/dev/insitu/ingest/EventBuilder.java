@@ -5,7 +5,9 @@ import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gathers a batch's events row by row, and checks their times and the size of the batch. Its table
@@ -16,6 +18,9 @@ final class EventBuilder {
   static final int TIME = -1;
 
   static final int UNKNOWN = -2;
+
+  /** Stands for the {@link RowId}. */
+  static final int ID = -3;
 
   static final int MAX_EVENTS = 50_000;
 
@@ -29,12 +34,15 @@ final class EventBuilder {
   private final List<Schema.Column> columns;
   private final PackedEvents events;
   private final RowReader row;
+  private final RowNotes.Builder notes;
   private long line = 1;
   private boolean timed;
-  private long timeMs;
+  private long sentMs;
+  private @Nullable RowId id;
 
-  EventBuilder(Intake intake, byte[] body) {
+  EventBuilder(Intake intake, byte[] body, RowNotes.Builder notes) {
     this.intake = intake;
+    this.notes = notes;
     this.columns = intake.stream().columns();
     // The row that breaks a limit is filled before it is refused.
     int rows = Math.min(lines(body), mostEvents(body.length, columns.size()) + 1);
@@ -73,9 +81,9 @@ final class EventBuilder {
     return column >= 0 ? column : name.equals("time") ? TIME : UNKNOWN;
   }
 
-  /** The position of the named column, or {@link #TIME}. */
+  /** The position of the named column, or {@link #TIME}, or {@link #ID}. */
   int column(String name) {
-    int column = find(name);
+    int column = intake.takesIds() && name.equals(RowId.FIELD) ? ID : find(name);
     if (column == UNKNOWN) {
       throw unknown(name);
     }
@@ -104,17 +112,14 @@ final class EventBuilder {
       throw bad(TIME, "is given twice");
     }
     timed = true;
-    timeMs = Math.max(Time.MIN_TIME, Math.min(Time.MAX_TIME, sentMs)) + intake.shiftMs();
-    if (timeMs < intake.accepted().oldestMs()) {
-      throw bad(TIME, sentMs + " is too old: over an hour before now, " + senderNow());
-    }
-    if (timeMs > intake.accepted().newestMs()) {
-      throw bad(TIME, sentMs + " is in the future: over a minute after now, " + senderNow());
-    }
+    this.sentMs = sentMs;
   }
 
-  private String senderNow() {
-    return (intake.nowMs() - intake.shiftMs()) + " in epoch milliseconds";
+  void setId(CharSequence text) {
+    if (id != null) {
+      throw bad(ID, "is given twice");
+    }
+    id = RowId.parse(text);
   }
 
   RowReader row() {
@@ -126,28 +131,52 @@ final class EventBuilder {
     if (row.filledBytes() > MAX_FILLED_BYTES) {
       throw tooLarge("the batch is too large with its NULL and DEFAULT values: send it in parts");
     }
-    if (events.size() == MAX_EVENTS) {
-      throw tooLarge("the batch is too large: send at most " + MAX_EVENTS + " events at a time");
-    }
+    requireRoom();
     if (events.otherBytes() > MAX_ENCODED_BYTES) {
       throw BadBatch.tooLargeToSave(line, events.size() / 2);
     }
-    if (!timed) {
-      setTime(intake.untimedMs() - intake.shiftMs());
+    long givenMs = timed ? sentMs : intake.untimedMs() - intake.shiftMs();
+    long timeMs = Math.max(Time.MIN_TIME, Math.min(Time.MAX_TIME, givenMs)) + intake.shiftMs();
+    boolean isUntimely = !intake.accepted().contain(timeMs);
+    // A row with an id may be a repeat, which only its site can tell.
+    if (isUntimely && id == null && intake.stream().unique().isEmpty()) {
+      throw bad(intake.accepted().refusal(timeMs, givenMs, intake.senderNowMs()));
     }
     events.endRow(timeMs);
+    notes.add(line, timed, id, isUntimely);
     timed = false;
+    id = null;
+  }
+
+  /** Gives up the row in hand if bad rows are skipped, and otherwise the batch. */
+  void reject(RuntimeException fault) {
+    BadBatch bad =
+        fault instanceof BadBatch known ? known : bad(Objects.requireNonNull(fault.getMessage()));
+    if (!intake.skipsBadRows() || bad.maxEvents() > 0 || bad.isTooLargeToSave()) {
+      throw bad;
+    }
+    requireRoom();
+    notes.reject(line, bad.reason());
+    row.abandon();
+    timed = false;
+    id = null;
+  }
+
+  private void requireRoom() {
+    if (notes.allRows() == MAX_EVENTS) {
+      throw tooLarge("the batch is too large: send at most " + MAX_EVENTS + " events at a time");
+    }
   }
 
   List<Event> finish() {
-    if (events.isEmpty()) {
+    if (notes.allRows() == 0) {
       throw bad("the batch holds no events");
     }
     return events;
   }
 
   private BadBatch tooLarge(String reason) {
-    return new BadBatch(line, reason, events.size());
+    return new BadBatch(line, reason, notes.allRows());
   }
 
   BadBatch bad(String reason) {
@@ -155,6 +184,7 @@ final class EventBuilder {
   }
 
   BadBatch bad(int column, String complaint) {
-    return bad((column == TIME ? "time" : columns.get(column).name()) + " " + complaint);
+    String name = column == TIME ? "time" : column == ID ? RowId.FIELD : columns.get(column).name();
+    return bad(name + " " + complaint);
   }
 }

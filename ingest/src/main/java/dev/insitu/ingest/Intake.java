@@ -10,9 +10,18 @@ import dev.insitu.rules.Schema;
  * @param shiftMs what is added to each time that the sender gave
  * @param untimedMs the time of an event that gives none
  * @param accepted the times that an event may have, once it is shifted
+ * @param takesIds whether a row may bring a {@link RowId}
+ * @param skipsBadRows whether a bad row is rejected alone, and not with its batch
  */
 public record Intake(
-    String site, Schema stream, long nowMs, long shiftMs, long untimedMs, Times accepted) {
+    String site,
+    Schema stream,
+    long nowMs,
+    long shiftMs,
+    long untimedMs,
+    Times accepted,
+    boolean takesIds,
+    boolean skipsBadRows) {
 
   /** A span of cluster time, with both its ends. */
   public record Times(long oldestMs, long newestMs) {
@@ -24,17 +33,42 @@ public record Intake(
     public static Times between(long notAheadMs, long notBehindMs) {
       return new Times(notAheadMs - Time.LATEST_MS, notBehindMs + Time.EARLIEST_MS);
     }
+
+    public boolean contain(long timeMs) {
+      return timeMs >= oldestMs && timeMs <= newestMs;
+    }
+
+    /** Why a time that lies outside is refused, in terms of its sender's clock. */
+    public String refusal(long timeMs, long sentMs, long senderNowMs) {
+      String fault =
+          timeMs < oldestMs
+              ? " is too old: over an hour before now, "
+              : " is in the future: over a minute after now, ";
+      return "time " + sentMs + fault + senderNowMs + " in epoch milliseconds";
+    }
   }
 
   public Intake(String site, Schema stream, long nowMs, long shiftMs) {
-    this(site, stream, nowMs, shiftMs, nowMs, Times.around(nowMs));
+    this(site, stream, nowMs, shiftMs, nowMs, Times.around(nowMs), false, false);
   }
 
   public Intake withUntimedMs(long timeMs) {
-    return new Intake(site, stream, nowMs, shiftMs, timeMs, accepted);
+    return new Intake(site, stream, nowMs, shiftMs, timeMs, accepted, takesIds, skipsBadRows);
   }
 
   public Intake accepting(Times times) {
-    return new Intake(site, stream, nowMs, shiftMs, untimedMs, times);
+    return new Intake(site, stream, nowMs, shiftMs, untimedMs, times, takesIds, skipsBadRows);
+  }
+
+  public Intake takingIds(boolean takes) {
+    return new Intake(site, stream, nowMs, shiftMs, untimedMs, accepted, takes, skipsBadRows);
+  }
+
+  public Intake skippingBadRows(boolean skips) {
+    return new Intake(site, stream, nowMs, shiftMs, untimedMs, accepted, takesIds, skips);
+  }
+
+  long senderNowMs() {
+    return nowMs - shiftMs;
   }
 }

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.io.SerializedString;
 import java.io.IOException;
+import java.io.StringReader;
 import java.nio.CharBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -26,29 +27,45 @@ final class JsonDecoder {
 
   /** Reads one object from each line that is not blank. An unknown field is an error. */
   void decodeLines(String text) {
-    try (JsonParser json = JsonCells.FACTORY.createParser(text)) {
-      for (int line = 1, start = 0; start < text.length(); line++) {
-        int end = text.indexOf('\n', start);
-        end = end < 0 ? text.length() : end;
-        if (!isBlank(text, start, end)) {
-          events.moveTo(line);
-          decodeLine(json, text, end);
+    int line = 0;
+    int next = 0;
+    // A parser can't go on after a bad line, so another begins at the next.
+    while (next < text.length()) {
+      int origin = next;
+      try (JsonParser json = parserAt(text, origin)) {
+        while (next < text.length()) {
+          int start = next;
+          int end = text.indexOf('\n', start);
+          end = end < 0 ? text.length() : end;
+          next = end + 1;
+          line++;
+          if (!isBlank(text, start, end)) {
+            events.moveTo(line);
+            decodeLine(json, text, origin, end);
+          }
         }
-        start = end + 1;
+      } catch (IOException malformed) {
+        events.reject(events.bad(JsonCells.explain(malformed)));
+      } catch (BadBatch | BadValue bad) {
+        events.reject(bad);
       }
-    } catch (IOException malformed) {
-      throw events.bad(JsonCells.explain(malformed));
     }
   }
 
-  private void decodeLine(JsonParser json, String text, int end) throws IOException {
+  private static JsonParser parserAt(String text, int origin) throws IOException {
+    StringReader rest = new StringReader(text);
+    rest.skip(origin);
+    return JsonCells.FACTORY.createParser(rest);
+  }
+
+  private void decodeLine(JsonParser json, String text, int origin, int end) throws IOException {
     if (json.nextToken() != JsonToken.START_OBJECT) {
       throw events.bad("each line must be one JSON object");
     }
     for (int position = 0; nextField(json, position); position++) {
       readField(json, fields.get(position).column());
     }
-    int after = (int) json.currentLocation().getCharOffset();
+    int after = origin + (int) json.currentLocation().getCharOffset();
     if (after > end) {
       throw events.bad("malformed JSON: the line ends before its object does");
     } else if (!isBlank(text, after, end)) {
@@ -124,10 +141,14 @@ final class JsonDecoder {
 
   private void readField(JsonParser json, int column) throws IOException {
     JsonToken value = json.nextToken();
-    if (column != EventBuilder.TIME) {
+    if (column >= 0) {
       events.row().setJson(column, json);
     } else if (value != JsonToken.VALUE_NULL) {
-      events.setTime(JsonCells.wholeNumber(json, "time"));
+      if (column == EventBuilder.ID) {
+        events.setId(json.getText());
+      } else {
+        events.setTime(JsonCells.wholeNumber(json, "time"));
+      }
     }
   }
 }

@@ -8,6 +8,7 @@ import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -129,6 +130,13 @@ public final class RowReader {
     eventBytes = 0;
   }
 
+  /** Forgets a row that has proved bad. */
+  void abandon() {
+    Arrays.fill(given, false);
+    Arrays.fill(present, false);
+    eventBytes = 0;
+  }
+
   /** About the size of all defaults that it has filled in. */
   long filledBytes() {
     return filledBytes;
@@ -157,7 +165,9 @@ public final class RowReader {
       if (text.charAt(i) >= 0x80) {
         int point = Character.codePointAt(text.array, text.offset + i, text.offset + text.length());
         if (point >= Character.MIN_SURROGATE && point <= Character.MAX_SURROGATE) {
-          throw bad(column, "holds half of a surrogate pair");
+          throw bad(
+              column,
+              point == BatchFormat.NOT_UTF_8 ? "is not UTF-8" : "holds half of a surrogate pair");
         }
         bytes += point < 0x800 ? 1 : 2;
         i += Character.charCount(point) - 1;

@@ -21,8 +21,9 @@ import org.jspecify.annotations.Nullable;
  * readers see only the {@link #declared} ones.
  *
  * @param join what it is made of, if it is the row type of a rule on several streams
+ * @param unique the columns that identify a record at its site, if any do
  */
-public record Schema(String name, List<Column> columns, @Nullable Join join) {
+public record Schema(String name, List<Column> columns, @Nullable Join join, List<String> unique) {
   /** The most columns that the alert log can hold of an event, the hidden ones included. */
   public static final int MOST_COLUMNS = 1 << 12;
 
@@ -30,7 +31,7 @@ public record Schema(String name, List<Column> columns, @Nullable Join join) {
   public static final int MOST_HIDDEN_COLUMNS = 200;
 
   public Schema(String name, List<Column> columns) {
-    this(name, columns, null);
+    this(name, columns, null, List.of());
   }
 
   /**
@@ -123,6 +124,11 @@ public record Schema(String name, List<Column> columns, @Nullable Join join) {
       return fallback == null;
     }
 
+    /** Whether UNIQUE may name it. */
+    public boolean canIdentify() {
+      return type.isCertain() && !Value.ABSENT.equals(fallback);
+    }
+
     /** The value for an event that has none, such as one saved before the column was added. */
     public Value whenMissing() {
       return fallback == null ? Value.ABSENT : fallback;
@@ -196,7 +202,7 @@ public record Schema(String name, List<Column> columns, @Nullable Join join) {
     return join == null ? event : join.rowOf(stream, event, columns.size());
   }
 
-  /** A stream can only gain columns, so their number tells its versions apart. */
+  /** A stream can only gain columns, so their number tells the layouts of its events apart. */
   public int version() {
     return declared().columns.size();
   }
@@ -205,12 +211,20 @@ public record Schema(String name, List<Column> columns, @Nullable Join join) {
   public Schema declared() {
     return columns.stream().noneMatch(Column::isHidden)
         ? this
-        : new Schema(name, columns.stream().filter(column -> !column.isHidden()).toList());
+        : withColumns(columns.stream().filter(column -> !column.isHidden()).toList());
   }
 
   /** The stream with one more column. */
   public Schema with(Column column) {
-    return new Schema(name, Stream.concat(columns.stream(), Stream.of(column)).toList());
+    return withColumns(Stream.concat(columns.stream(), Stream.of(column)).toList());
+  }
+
+  public Schema withColumns(List<Column> others) {
+    return new Schema(name, others, null, unique);
+  }
+
+  public Schema withUnique(List<String> names) {
+    return new Schema(name, columns, join, names);
   }
 
   /** The lists that the columns at these positions test. */
@@ -251,6 +265,11 @@ public record Schema(String name, List<Column> columns, @Nullable Join join) {
   public String text() {
     return declared().columns.stream()
         .map(Column::text)
-        .collect(joining(", ", "CREATE STREAM " + name + " (", ");"));
+        .collect(joining(", ", "CREATE STREAM " + name + " (", ")" + uniqueText() + ";"));
+  }
+
+  /** The clause after its columns, with a space before it, or nothing. */
+  String uniqueText() {
+    return unique.isEmpty() ? "" : " UNIQUE (" + String.join(", ", unique) + ")";
   }
 }

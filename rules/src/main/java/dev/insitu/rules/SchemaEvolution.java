@@ -4,12 +4,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /**
- * How a stream may change: it can only gain columns that are NULL or have a DEFAULT. They go at the
- * end, wherever the text puts them, so that a position always means the same column.
+ * How a stream may change: it can only gain UNIQUE, and columns that are NULL or have a DEFAULT.
+ * They go at the end, wherever the text puts them, so that a position always means the same column.
  */
 public final class SchemaEvolution {
   private SchemaEvolution() {}
@@ -34,6 +35,10 @@ public final class SchemaEvolution {
                 .formatted(column.name()));
       }
     }
+    if (!stream.unique().isEmpty()
+        && !Set.copyOf(stream.unique()).equals(Set.copyOf(wanted.unique()))) {
+      return Optional.of(stream.uniqueText().strip() + " would be removed or changed");
+    }
     return required(stream).equals(required(wanted))
         ? Optional.empty()
         : Optional.of("the columns would change their order");
@@ -41,7 +46,7 @@ public final class SchemaEvolution {
 
   /**
    * The stream with the other's further declared columns. Any of those that is required becomes
-   * NULL.
+   * NULL. If it has no UNIQUE, it gets the other's, provided that its columns are fit for that.
    */
   public static Schema widen(Schema stream, Schema other) {
     List<Schema.Column> columns = new ArrayList<>(stream.columns());
@@ -50,7 +55,10 @@ public final class SchemaEvolution {
         columns.add(column.withFallback(column.whenMissing()));
       }
     }
-    return new Schema(stream.name(), List.copyOf(columns));
+    Schema wider = stream.withColumns(List.copyOf(columns));
+    boolean fits =
+        other.unique().stream().allMatch(name -> columns.get(wider.indexOf(name)).canIdentify());
+    return stream.unique().isEmpty() && fits ? wider.withUnique(other.unique()) : wider;
   }
 
   /**

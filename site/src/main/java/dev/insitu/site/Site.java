@@ -15,6 +15,8 @@ import dev.insitu.site.admission.LoadEstimate;
 import dev.insitu.site.admission.LoadEstimator;
 import dev.insitu.site.archive.HeapStore;
 import dev.insitu.site.archive.SortedStore;
+import dev.insitu.site.ids.IdLimits;
+import dev.insitu.site.ids.SavedIds;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.list.SiteLists;
@@ -75,6 +77,8 @@ public final class Site {
   private @Nullable SiteState state;
 
   private SiteLists lists;
+  private PagedLog idPages = new PagedLog(new HeapPages());
+  private IdLimits idLimits = IdLimits.USUAL;
   private SortedStore archived = new HeapStore();
   private WorkLimits limits = WorkLimits.USUAL;
   private volatile Topology topology;
@@ -169,7 +173,10 @@ public final class Site {
       Optional<Receipt> earlier =
           Optional.ofNullable(BatchCodec.Header.read(new ByteReader(batch)).identity())
               .flatMap(this::receiptFor);
-      offers.add(earlier.isPresent() ? new Entry.Answered(earlier.get()) : new Entry.Fresh(batch));
+      offers.add(
+          state == null || earlier.isPresent()
+              ? new Entry.Answered(earlier.orElse(new Receipt.TryAgain()))
+              : state.ids().sift(batch, state.closedMs()));
     }
     return EntryCodec.encode(
         new Entry.Save(
@@ -184,7 +191,7 @@ public final class Site {
    * The answer that an earlier batch with this idempotency key settles, if one has been applied.
    */
   public Optional<Receipt> receiptFor(Batch.Identity identity) {
-    return state == null ? Optional.empty() : state.store().receiptFor(identity);
+    return state == null ? Optional.empty() : state.receiptFor(identity);
   }
 
   public SenderShifts senderShifts() {
@@ -229,6 +236,17 @@ public final class Site {
     lists = new SiteLists(new PagedLog(pages));
   }
 
+  /** Gives the ids pages of their own, in place of the heap. Call it before the first entry. */
+  public void keepIdsOn(Pages pages, IdLimits limits) {
+    idPages = new PagedLog(pages);
+    idLimits = limits;
+  }
+
+  /** About how many ids it knows. */
+  public long heldIds() {
+    return state == null ? 0 : state.ids().size();
+  }
+
   /** Gives long lanes a store in place of the heap. Call it before the first entry. */
   public void keepArchivesIn(SortedStore store) {
     archived = store;
@@ -257,6 +275,7 @@ public final class Site {
         ? 0
         : tape.heldBytes()
             + state.store().heldBytes()
+            + state.ids().heldBytes()
             + lists.heldBytes()
             + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
@@ -311,6 +330,7 @@ public final class Site {
               topology,
               floodLimits,
               tape,
+              store -> new SavedIds(store, idPages, idLimits),
               lists,
               archived,
               start);
@@ -346,15 +366,15 @@ public final class Site {
           receipts,
           offer instanceof Entry.Answered answered
               ? answered.receipt()
-              : save(((Entry.Fresh) offer).batch(), save));
+              : save((Entry.Fresh) offer, save));
     }
     return receipts.toByteArray();
   }
 
-  private Receipt save(byte[] batch, Entry.Save entry) {
+  private Receipt save(Entry.Fresh offer, Entry.Save entry) {
     Receipt receipt =
-        state == null ? new Receipt.TryAgain() : state.save(batch, entry.stampMs(), entry.epoch());
-    BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(batch));
+        state == null ? new Receipt.TryAgain() : state.save(offer, entry.stampMs(), entry.epoch());
+    BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(offer.batch()));
     if (receipt instanceof Receipt.Saved && header.sender() != null) {
       senderShifts.note(header.sender(), header.shiftMs());
     }
@@ -432,7 +452,9 @@ public final class Site {
    * The entries before this index are no longer needed, given a copy of the archives from now on.
    */
   public long trimIndex() {
-    return state == null ? 0 : trimPoints.latest(state.store().firstSeq());
+    return state == null
+        ? 0
+        : trimPoints.latest(state.store().firstSeq(), state.ids().oldestEpoch());
   }
 
   // Coordinators.

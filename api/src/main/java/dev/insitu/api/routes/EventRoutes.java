@@ -2,6 +2,7 @@ package dev.insitu.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -11,6 +12,9 @@ import dev.insitu.ingest.BadBatch;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
 import dev.insitu.ingest.Json;
+import dev.insitu.ingest.Rejections;
+import dev.insitu.ingest.RowNotes;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
@@ -18,9 +22,9 @@ import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.SavedEvent;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -54,7 +58,7 @@ final class EventRoutes {
   List<Route> routes() {
     return List.of(
         new Route("POST", PATH, Route.Access.INGEST, byLatestCatalog(this::offer))
-            .withQuery("site"),
+            .withQuery("site", "rejects"),
         new Route("GET", PATH, Route.Access.READ, byLatestCatalog(this::read))
             .withQuery("from", "limit"));
   }
@@ -74,7 +78,9 @@ final class EventRoutes {
   }
 
   private static boolean restsOnCatalog(Problem problem) {
-    return problem.status() == 404 || problem.member("line").isPresent();
+    return problem.status() == 404
+        || problem.member("line").isPresent()
+        || problem.member("needed_level").isPresent();
   }
 
   private CompletableFuture<Reply> confirm(Problem problem, long catalogVersion) {
@@ -124,12 +130,26 @@ final class EventRoutes {
     ClockCorrections.Correction correction = corrections.of(request, nowMs);
     Intake intake =
         new Intake(site.site(), stream, nowMs, correction.shiftMs())
-            .accepting(site.acceptedTimes(request.arrival().monotonicMs()));
+            .accepting(site.acceptedTimes(request.arrival().monotonicMs()))
+            .takingIds(site.takesRowIds())
+            .skippingBadRows(skipsBadRows(request));
     long weight = request.body().length * (1L + stream.columns().size() / NARROW_COLUMNS);
     Executor decoder = weight > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
     return CompletableFuture.completedFuture(request.body())
         .thenComposeAsync(
             body -> decodeAndSave(request, format, intake, identity, correction), decoder);
+  }
+
+  /** Below level 15 it answers 400, as the older builds among the site's members do. */
+  private boolean skipsBadRows(Request request) {
+    Optional<String> rejects = request.parameter("rejects");
+    if (rejects.isPresent() && !rejects.get().equals("skip")) {
+      throw Problem.badRequest("rejects must be skip, or be left out");
+    } else if (rejects.isPresent() && !site.takesRowIds()) {
+      throw Problem.badRequest("rejects=skip needs feature level 15: run 'insitu upgrade'")
+          .with("needed_level", FeatureLevel.V15.number());
+    }
+    return rejects.isPresent();
   }
 
   private CompletableFuture<Reply> decodeAndSave(
@@ -139,7 +159,10 @@ final class EventRoutes {
       Optional<Batch.Identity> identity,
       ClockCorrections.Correction correction) {
     try {
-      var events = format.decode(request.body(), intake);
+      RowNotes.Builder rows = new RowNotes.Builder(intake);
+      var events = format.decode(request.body(), intake, rows);
+      RowNotes notes = rows.build();
+      boolean hasIds = notes.marks().hasIds() || !intake.stream().unique().isEmpty();
       Batch batch =
           new Batch(
               intake.stream(),
@@ -147,16 +170,17 @@ final class EventRoutes {
               null,
               intake.shiftMs(),
               events,
-              correction.sender());
+              correction.sender(),
+              notes);
       return site.save(batch, sourceOf(request), Seen.of(request))
-          .thenCompose(receipt -> withCount(receipt, identity))
+          .thenCompose(receipt -> orEarlier(receipt, identity))
           .whenComplete(
               (receipt, failure) -> {
                 if (failure != null && failure.getCause() instanceof Problem problem) {
                   pauses.onRefusal(sourceOf(request), problem);
                 }
               })
-          .thenApply(receipt -> answer(receipt, identity))
+          .thenApply(receipt -> answer(receipt, identity, intake, hasIds))
           .thenApplyAsync(
               saved -> {
                 correction.learn().run();
@@ -167,20 +191,27 @@ final class EventRoutes {
       Problem problem =
           bad.isTooLargeToSave()
               ? Problem.tooLarge(bad.reason())
-              : Problem.badRequest(Objects.requireNonNull(bad.getMessage()))
-                  .with("line", bad.line())
-                  .with("reason", bad.reason());
+              : badRow(400, bad.line(), bad.reason());
       if (bad.maxEvents() > 0) {
         problem.with("max_events", bad.maxEvents());
       }
       // What is bad now may have been saved before it grew too old.
       return site.receiptFor(identity.orElseThrow(() -> problem))
-          .thenApply(receipt -> answer(receipt.orElseThrow(() -> problem), identity));
+          .thenApply(
+              receipt -> answer(receipt.orElseThrow(() -> problem), identity, intake, false));
     }
   }
 
-  private CompletableFuture<Receipt> withCount(Receipt receipt, Optional<Batch.Identity> identity) {
-    return receipt instanceof Receipt.KeyReused
+  private static Problem badRow(int status, long line, String reason) {
+    return new Problem(status, "line " + line + ": " + reason)
+        .with("line", line)
+        .with("reason", reason);
+  }
+
+  /** Only the first batch under a key knows its count, and it may have come before a refusal. */
+  private CompletableFuture<Receipt> orEarlier(Receipt receipt, Optional<Batch.Identity> identity) {
+    return (receipt instanceof Receipt.KeyReused || receipt instanceof Receipt.Refused)
+            && identity.isPresent()
         ? site.receiptFor(identity.orElseThrow()).thenApply(found -> found.orElse(receipt))
         : CompletableFuture.completedFuture(receipt);
   }
@@ -195,7 +226,8 @@ final class EventRoutes {
     return new Batch.Identity(ofKey.getLong(), ofKey.getLong(), ofBody.getLong());
   }
 
-  private Reply answer(Receipt receipt, Optional<Batch.Identity> identity) {
+  private Reply answer(
+      Receipt receipt, Optional<Batch.Identity> identity, Intake intake, boolean hasIds) {
     if (receipt instanceof Receipt.Saved saved) {
       byte[] body =
           Json.object(
@@ -205,14 +237,24 @@ final class EventRoutes {
                 json.writeNumberField("count", saved.count());
                 json.writeNumberField("saved_at", saved.savedAtMs());
                 json.writeNumberField("shift", saved.shiftMs());
+                // A retry gets the same body from every build, so these are there only for batches
+                // that no older build takes.
+                if (hasIds || saved.skipped().repeats() > 0) {
+                  json.writeNumberField("repeats", saved.skipped().repeats());
+                }
+                if (intake.skipsBadRows() || !saved.skipped().rejected().isEmpty()) {
+                  writeRejected(json, saved.skipped().rejected());
+                }
               });
-      // A repeat gets the same body from every build, so whatever is added to a receipt is a
-      // header.
-      return new Reply.Whole(
-          200,
-          "application/json",
-          body,
-          Seen.asHeader(site.seenOf(SavedBatch.of(saved, identity.orElse(null)))));
+      Optional<Seen> seen =
+          saved.count() == 0
+              ? Optional.empty()
+              : site.seenOf(SavedBatch.of(saved, identity.orElse(null)));
+      return new Reply.Whole(200, "application/json", body, Seen.asHeader(seen));
+    }
+    if (receipt instanceof Receipt.Refused refused) {
+      Rejections.Row first = refused.rows().rows().get(0);
+      throw badRow(first.isConflict() ? 409 : 400, first.line(), first.reason());
     }
     if (receipt instanceof Receipt.KeyReused reused) {
       throw new Problem(422, "another body was saved under this Idempotency-Key")
@@ -221,6 +263,17 @@ final class EventRoutes {
     throw receipt instanceof Receipt.TooOld
         ? Problem.badRequest("an event is too old: it passed an hour while it waited to be saved")
         : Problem.unavailable("the batch was not saved");
+  }
+
+  private static void writeRejected(JsonGenerator json, Rejections rejected) throws IOException {
+    json.writeArrayFieldStart("rejected");
+    for (Rejections.Row row : rejected.rows()) {
+      json.writeStartObject();
+      json.writeNumberField("line", row.line());
+      json.writeStringField("reason", row.reason());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 
   private CompletableFuture<Reply> read(Request request) {

@@ -33,6 +33,11 @@ public interface NodeApi {
   /** The cluster's streams as this node last heard of them; none until it has. */
   List<Schema> streams();
 
+  /** Whether it is a site's member at which rows may bring ids, and bad rows may be skipped. */
+  default boolean takesRowIds() {
+    return false;
+  }
+
   /** Cluster time, if this node is a coordinator and knows it. */
   default OptionalLong coordinatorsTimeMs() {
     return OptionalLong.empty();

@@ -46,6 +46,11 @@ public interface SiteApi extends NodeApi {
     return FeatureLevel.NEWEST;
   }
 
+  @Override
+  default boolean takesRowIds() {
+    return level().allows(FeatureLevel.V15);
+  }
+
   /** The version of the catalog. The streams that are read afterwards are no older. */
   default long catalogVersion() {
     return 0;

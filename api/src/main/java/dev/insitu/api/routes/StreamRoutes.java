@@ -28,7 +28,7 @@ final class StreamRoutes {
             "GET",
             PATH,
             Route.Access.ANY_TOKEN,
-            request -> completedFuture(show(named(request, known(node))))));
+            request -> completedFuture(show(named(request, known(node)), node))));
   }
 
   static Route forChanging(CoordinatorApi coordinator) {
@@ -67,7 +67,7 @@ final class StreamRoutes {
               json.writeArrayFieldStart("streams");
               for (Schema stream : streams) {
                 json.writeStartObject();
-                writeFields(json, stream);
+                writeFields(json, stream, node);
                 json.writeEndObject();
               }
               json.writeEndArray();
@@ -87,17 +87,27 @@ final class StreamRoutes {
             reason -> {
               throw new Problem(422, reason);
             });
-    return coordinator.putStream(stream, ChangeRequest.of(request)).thenApply(StreamRoutes::show);
+    return coordinator
+        .putStream(stream, ChangeRequest.of(request))
+        .thenApply(now -> show(now, coordinator));
   }
 
-  private static Reply show(Schema stream) {
-    return Reply.json(json -> writeFields(json, stream));
+  private static Reply show(Schema stream, NodeApi node) {
+    return Reply.json(json -> writeFields(json, stream, node));
   }
 
-  private static void writeFields(JsonGenerator json, Schema stream) throws IOException {
+  private static void writeFields(JsonGenerator json, Schema stream, NodeApi node)
+      throws IOException {
     json.writeStringField("name", stream.name());
     json.writeNumberField("version", stream.version());
     json.writeStringField("text", stream.text());
+    if (!stream.unique().isEmpty()) {
+      json.writeFieldName("unique");
+      json.writeArray(stream.unique().toArray(String[]::new), 0, stream.unique().size());
+    }
+    if (node.takesRowIds()) {
+      json.writeBooleanField("row_ids", true);
+    }
     json.writeArrayFieldStart("columns");
     for (Schema.Column column : stream.declared().columns()) {
       json.writeStartObject();

@@ -80,11 +80,15 @@ paths:
   /v1/streams/{stream}/events:
     parameters: [{name: stream, in: path, required: true, schema: {type: string}}]
     post:
-      summary: Save a batch, whole or not at all
+      summary: Save a batch's new rows, all or none
+      description: >
+        A row whose id the site has is a repeat, and is skipped. Its id is in the stream's UNIQUE columns, or in its field @id, as 32 hex digits.
+        A row with a known UNIQUE id and other values gets 409, with its line.
       tags: [site]
       security: [{token: [ingest]}]
       parameters:
         - {name: site, in: query, schema: {type: string}, description: A node of another site refuses the batch.}
+        - {name: rejects, in: query, schema: {enum: [skip]}, description: "Save the good rows, and list the bad ones in the receipt."}
         - {name: Content-Encoding, in: header, schema: {type: string}, description: "gzip, for a body that is within the limit once inflated."}
         - {name: Idempotency-Key, in: header, schema: {type: string}, description: A repeat within the hour saves nothing.}
         - {name: Last-Seen, in: header, schema: {type: string}, description: The latest receipt's Seen. A site that has lost that batch stops.}
@@ -1079,6 +1083,8 @@ components:
         name: {type: string}
         version: {type: integer, description: The number of columns. It can only rise.}
         text: {type: string}
+        unique: {type: array, items: {type: string}, description: "The columns that identify a record, if any do."}
+        row_ids: {type: boolean, description: "It is there at a site's member that takes @id and rejects=skip, as all do from feature level 15."}
         columns:
           type: array
           items:
@@ -1096,9 +1102,17 @@ components:
       properties:
         site: {type: string}
         first: {type: integer}
-        count: {type: integer}
+        count: {type: integer, description: The events that were saved. It may be 0.}
         saved_at: {type: integer}
         shift: {type: integer}
+        repeats: {type: integer, description: The rows that the site had already. It is there if the stream has UNIQUE or a row has @id.}
+        rejected:
+          type: array
+          description: The bad rows, with rejects=skip.
+          items:
+            type: object
+            required: [line, reason]
+            properties: {line: {type: integer}, reason: {type: string}}
     Event:
       type: object
       description: The stream's columns are further properties.

@@ -28,7 +28,8 @@ public final class StreamsCommand {
   }
 
   @Command(
-      description = "Creates the streams of a file, or adds their new NULL or DEFAULT columns.")
+      description =
+          "Creates the streams of a file, or adds their UNIQUE and their new NULL or DEFAULT columns.")
   void put(
       @Mixin Target target,
       @Mixin Output output,

@@ -182,7 +182,7 @@ public final class Rulebook {
   public void put(Command.PutStream put) {
     Schema wanted = put.stream();
     Schema old = streams.get(wanted.name());
-    if (canTake(wanted) && (old == null || wanted.version() > old.version())) {
+    if (canTake(wanted) && (old == null || !SchemaEvolution.widen(old, wanted).equals(old))) {
       streams.merge(wanted.name(), wanted, SchemaEvolution::widen);
       publish(put.atMs());
     }

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec;
 
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Value;
 import java.util.Arrays;
 import java.util.Collection;
@@ -139,6 +140,10 @@ public sealed class ByteWriter permits EntryWriter {
 
   public byte[] toByteArray() {
     return Arrays.copyOf(bytes, size);
+  }
+
+  long keyedHash() {
+    return KeyedHash.of(bytes, size);
   }
 
   /** Reads what has been written, without a copy. */

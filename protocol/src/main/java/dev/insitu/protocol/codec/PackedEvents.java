@@ -2,6 +2,7 @@ package dev.insitu.protocol.codec;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Value;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -174,6 +175,18 @@ public final class PackedEvents extends AbstractList<Event> implements RandomAcc
     return kinds[cell] >= NUMERAL
         ? Numeral.codeOf(kinds[cell] - NUMERAL, numbers[cell])
         : kinds[cell] == INT ? Numeral.codeOf(numbers[cell]) : Numeral.NO_CODE;
+  }
+
+  /** Mixes a value into a {@link KeyedHash}, without making an object of it. */
+  public long hash(long before, int row, int column) {
+    int cell = row * width + column;
+    long content = numbers[cell];
+    if (kinds[cell] == OTHER) {
+      ByteWriter value = new ByteWriter();
+      value.copyValue(others, (int) content);
+      content = value.keyedHash();
+    }
+    return KeyedHash.forTable(KeyedHash.forTable(before + kinds[cell]) ^ content);
   }
 
   /** Whether no value of the row is a choice or a long text, which cost more to test. */

@@ -152,6 +152,10 @@ public final class RowLayout {
     return (int) fields[REST_LENGTH].most();
   }
 
+  public int columns() {
+    return columns;
+  }
+
   public int rowBytes() {
     return rowBytes;
   }

@@ -14,6 +14,7 @@ import dev.insitu.rules.syntax.grammar.RulesParser.CreateStreamContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ScriptContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.UniqueContext;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
@@ -82,7 +83,7 @@ public final class ScriptReader {
       Schema before = new Schema(declared.name(), List.copyOf(columns.subList(0, position)));
       columns.add(position, ListTestReader.column(test, new Scope(before, null)));
     }
-    return new Schema(declared.name(), List.copyOf(columns));
+    return declared.withColumns(List.copyOf(columns));
   }
 
   public static void checkWritten(String text) {
@@ -133,7 +134,29 @@ public final class ScriptReader {
           column.DECIMAL() == null ? new Schema.Column(name, type(column)) : decimal(column);
       columns.add(typed.withFallback(fallback(column, typed)));
     }
-    return new Schema(stream.name().getText(), List.copyOf(columns));
+    Schema plain = new Schema(stream.name().getText(), List.copyOf(columns));
+    return stream.unique() == null ? plain : plain.withUnique(unique(stream.unique(), plain));
+  }
+
+  private static List<String> unique(UniqueContext clause, Schema stream) {
+    Set<String> names = new LinkedHashSet<>();
+    for (NameContext name : clause.name()) {
+      String text = name.getText();
+      if (stream.indexOf(text) < 0) {
+        throw Mistakes.at(
+            name,
+            "the stream declares no column " + text,
+            "UNIQUE names declared columns, and times are compared without it");
+      } else if (!stream.columns().get(stream.indexOf(text)).canIdentify()) {
+        throw Mistakes.at(
+            name,
+            "the column " + text + " can't identify a record",
+            "name columns that are neither UNCERTAIN nor NULL");
+      } else if (!names.add(text)) {
+        throw Mistakes.at(name, "UNIQUE names " + text + " twice", "remove one");
+      }
+    }
+    return List.copyOf(names);
   }
 
   private static Schema.Column decimal(ColumnContext column) {

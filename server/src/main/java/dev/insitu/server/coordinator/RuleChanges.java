@@ -2,6 +2,7 @@ package dev.insitu.server.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Precondition;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -254,6 +255,9 @@ final class RuleChanges {
     return readBefore(
             before -> {
               if (changes.madeBefore(request, scope, wanted.text()).isEmpty()) {
+                if (!wanted.unique().isEmpty()) {
+                  FeatureGate.require(before.catalog(), FeatureLevel.V15, "streams with UNIQUE");
+                }
                 Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
                 old.ifPresent(stream -> requireEvolution(stream, wanted));
                 requireRoom(before.catalog().streams(), wanted);
@@ -312,7 +316,8 @@ final class RuleChanges {
             reason -> {
               throw new Problem(
                       409,
-                      reason + "; a stream can only gain columns that are NULL or have a DEFAULT")
+                      reason
+                          + "; a stream can only gain UNIQUE, and columns that are NULL or have a DEFAULT")
                   .with("reason", reason)
                   .with("current", stream.text());
             });

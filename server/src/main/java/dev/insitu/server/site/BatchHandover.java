@@ -32,8 +32,7 @@ final class BatchHandover {
       throw Problem.tooLarge(BadBatch.TOO_LARGE_TO_SAVE)
           .with("max_events", batch.events().size() / 2);
     }
-    Batch compact =
-        batch.withEvents(new EncodedEvents(site, batch.stream().columns().size(), encoded));
+    Batch compact = batch.withEvents(new EncodedEvents(site, encoded));
     if (!room.tryAcquire(bytes)) {
       return CompletableFuture.failedFuture(Problem.overloaded(SaveQueue.TOO_FAST));
     }

@@ -28,6 +28,7 @@ import dev.insitu.server.runtime.NodeRuntime;
 import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.server.runtime.Role;
 import dev.insitu.site.Site;
+import dev.insitu.site.ids.IdLimits;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.MissingStateException;
@@ -80,6 +81,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   /** Short lists stay in memory, and long ones are read from the disk. */
   private static final long LIST_PAGES_BYTES = 4 << 20;
 
+  /** Enough for the last full table of ids, which so needs no wait for the disk. */
+  private static final long ID_PAGES_BYTES = 4 << 20;
+
   /** And how much for the indexes. What they need beyond that is read from the disk. */
   private static final long INDEX_BYTES = CACHE_BUDGET_BYTES / 2;
 
@@ -106,6 +110,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final CoreThread witnessThread;
   private final ScratchPages pages;
   private final ScratchPages listPages;
+  private final ScratchPages idPages;
   private final ArchiveStore archives;
 
   private final SiteStatsReporter statsReporter;
@@ -114,6 +119,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final SaveQueue saves;
   private final SenderWitnesses senders;
   private final IngestGate gate;
+  private final SkippedRows skippedRows;
   private final CatalogQuestions catalogQuestions;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private final BacktestWorker backtests;
@@ -148,6 +154,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     site.limitIndexes(INDEX_BYTES);
     listPages = new ScratchPages(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
     site.keepListsOn(listPages);
+    idPages = new ScratchPages(config.data().resolve("scratch-ids"), ID_PAGES_BYTES);
+    site.keepIdsOn(idPages, IdLimits.USUAL);
     archives = new ArchiveStore(config.data().resolve("archive"));
     site.keepArchivesIn(archives);
     catalogQuestions = new CatalogQuestions(runtime);
@@ -172,6 +180,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         "insitu_site_archive_bytes",
         "What the events of long rules take on the disk",
         archives::bytes);
+    metrics.coreGauge(
+        "insitu_site_held_ids", "Ids of records by which repeats are known", site::heldIds);
+    skippedRows = new SkippedRows(metrics.registry());
     gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
@@ -415,6 +426,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     witnessThread.close();
     pages.close();
     listPages.close();
+    idPages.close();
     archives.close();
   }
 
@@ -510,11 +522,15 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
                 : senders
                     .confirm(last.get())
                     .thenComposeAsync(held -> enqueue(batch, encoded, source), runtime.core());
-    return runtime.core().ask(checked).thenCompose(Function.identity());
+    // Such a row is refused for good unless its id is known, so this member must know them all.
+    boolean mustBeCurrent = batch.notes() != null && batch.notes().hasUntimelyRows();
+    return (mustBeCurrent ? runtime.askUpToDate(checked) : runtime.core().ask(checked))
+        .thenCompose(Function.identity());
   }
 
   private CompletableFuture<Receipt> enqueue(Batch batch, byte[] encoded, String source) {
-    if (batch.identity() == null || site.receiptFor(batch.identity()).isEmpty()) {
+    boolean isNew = batch.identity() == null || site.receiptFor(batch.identity()).isEmpty();
+    if (isNew) {
       Optional<String> removal = runtime.removal();
       if (removal.isPresent()) {
         throw Problem.unavailable(removal.get());
@@ -525,7 +541,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     }
     CompletableFuture<Receipt> receipt = saves.save(encoded, batch.identity() != null);
     runtime.pollWithin(pauseMs());
-    return receipt;
+    return isNew ? receipt.thenApply(it -> skippedRows.count(batch.stream(), it)) : receipt;
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.site.log;
 
+import dev.insitu.ingest.RowNotes;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.util.List;
@@ -7,12 +8,14 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Events that a client wants saved, all or none. Their times are already in cluster time.
+ * Events that a client wants saved, all that are new or none. Their times are already in cluster
+ * time.
  *
  * @param stream the version of the stream that the events follow. It is saved with them.
  * @param identity what makes a retry recognizable, if the client gave an idempotency key
  * @param bookmark how far the batch takes the reading of some other system, if it came from one
  * @param sender whose clock the shift corrects, if it was corrected
+ * @param notes how its events were sent, if they were read from a text
  */
 public record Batch(
     Schema stream,
@@ -20,7 +23,8 @@ public record Batch(
     @Nullable Bookmark bookmark,
     long shiftMs,
     List<Event> events,
-    @Nullable Sender sender) {
+    @Nullable Sender sender,
+    @Nullable RowNotes notes) {
   /** A 128-bit digest of the idempotency key, and a 64-bit digest of the request's body. */
   public record Identity(long keyHigh, long keyLow, long body) {}
 
@@ -69,11 +73,25 @@ public record Batch(
     this(stream, identity, bookmark, shiftMs, events, null);
   }
 
+  public Batch(
+      Schema stream,
+      @Nullable Identity identity,
+      @Nullable Bookmark bookmark,
+      long shiftMs,
+      List<Event> events,
+      @Nullable Sender sender) {
+    this(stream, identity, bookmark, shiftMs, events, sender, null);
+  }
+
+  public Batch withNotes(RowNotes given) {
+    return new Batch(stream, identity, bookmark, shiftMs, events, sender, given);
+  }
+
   public Batch(Schema stream, @Nullable Identity identity, long shiftMs, List<Event> events) {
     this(stream, identity, null, shiftMs, events);
   }
 
   public Batch withEvents(List<Event> others) {
-    return new Batch(stream, identity, bookmark, shiftMs, others, sender);
+    return new Batch(stream, identity, bookmark, shiftMs, others, sender, notes);
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.site.log;
 
+import dev.insitu.ingest.RowMarks;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.protocol.proto.ListAnchors;
@@ -10,6 +11,7 @@ import dev.insitu.site.store.LastBatches;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** What a site's log holds. */
 public sealed interface Entry {
@@ -32,9 +34,23 @@ public sealed interface Entry {
   /** It is no move, since it names the place in its list that it continues from. */
   record OfList(ListUpdate update) implements Entry {}
 
-  record Fresh(byte[] batch) implements Offer {}
+  /**
+   * A batch to save.
+   *
+   * @param sifting what its proposer found, if its rows have ids or some were skipped
+   */
+  record Fresh(byte[] batch, @Nullable Sifting sifting) implements Offer {}
 
-  /** A retry that the proposer could answer already. */
+  /**
+   * The repeats have been taken out of a batch. Since level 15.
+   *
+   * @param checkedSeq no event before this number has an id of the batch
+   * @param catalogVersion the catalog whose UNIQUE it went by
+   * @param marks those of the rows that are left
+   */
+  record Sifting(long checkedSeq, long catalogVersion, RowMarks marks, Receipt.Skipped skipped) {}
+
+  /** A retry that the proposer could answer already, or a batch that it has refused. */
   record Answered(Receipt receipt) implements Offer {}
 
   /**

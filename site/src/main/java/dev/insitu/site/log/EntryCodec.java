@@ -1,5 +1,6 @@
 package dev.insitu.site.log;
 
+import dev.insitu.ingest.RowMarks;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -54,6 +55,11 @@ public final class EntryCodec {
 
   /** Comes before a checkpoint. */
   private static final int LAST_BATCHES = 14;
+
+  // The kinds of offer. The last is there since level 15.
+  private static final int ANSWERED = 0;
+  private static final int FRESH = 1;
+  private static final int SIFTED = 2;
 
   private EntryCodec() {}
 
@@ -272,18 +278,37 @@ public final class EntryCodec {
   }
 
   private static void writeOffer(ByteWriter out, Entry.Offer offer) {
-    out.writeBoolean(offer instanceof Entry.Fresh);
     if (offer instanceof Entry.Fresh fresh) {
+      Entry.Sifting sifting = fresh.sifting();
+      out.writeByte(sifting == null ? FRESH : SIFTED);
       out.writeBytes(fresh.batch());
+      if (sifting != null) {
+        out.writeVarLong(sifting.checkedSeq());
+        out.writeVarLong(sifting.catalogVersion());
+        sifting.marks().write(out);
+        BatchCodec.writeSkipped(out, sifting.skipped());
+      }
     } else {
+      out.writeByte(ANSWERED);
       BatchCodec.writeReceipt(out, ((Entry.Answered) offer).receipt());
     }
   }
 
   private static Entry.Offer readOffer(ByteReader in) {
-    return in.readBoolean()
-        ? new Entry.Fresh(in.readBytes())
-        : new Entry.Answered(BatchCodec.readReceipt(in));
+    int kind = in.readByte();
+    return switch (kind) {
+      case ANSWERED -> new Entry.Answered(BatchCodec.readReceipt(in));
+      case FRESH -> new Entry.Fresh(in.readBytes(), null);
+      case SIFTED ->
+          new Entry.Fresh(
+              in.readBytes(),
+              new Entry.Sifting(
+                  in.readVarLong(),
+                  in.readVarLong(),
+                  RowMarks.read(in),
+                  BatchCodec.readSkipped(in)));
+      default -> throw new UnknownFormatException("batches of kind " + kind + " in a site's log");
+    };
   }
 
   private static void writeCharge(ByteWriter out, Charge charge) {

@@ -17,6 +17,7 @@ import dev.insitu.site.archive.Archive;
 import dev.insitu.site.archive.ArchiveSample;
 import dev.insitu.site.archive.Archives;
 import dev.insitu.site.archive.SortedStore;
+import dev.insitu.site.ids.SavedIds;
 import dev.insitu.site.index.Indexer;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
@@ -35,6 +36,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +67,7 @@ public final class SiteState {
   private final FloodLimits floodLimits;
   private final PagedLog tape;
   private final EventStore store;
+  private final SavedIds ids;
   private final SiteLists lists;
   private final Archives archives;
   private final Indexer indexer;
@@ -103,6 +106,7 @@ public final class SiteState {
       Topology topology,
       FloodLimits floodLimits,
       PagedLog tape,
+      Function<EventStore, SavedIds> newIds,
       SiteLists lists,
       SortedStore archived,
       Entry.Checkpoint start) {
@@ -122,6 +126,7 @@ public final class SiteState {
                 .lastBatches()
                 .orElseGet(() -> LastBatches.ofAny(start.catalog().streams(), start.savedAtMs())));
     store.answerFrom(lists);
+    this.ids = newIds.apply(store);
     this.archives = new Archives(site, archived, store, start.step());
     this.indexer = new Indexer(this);
     this.backlog = new ReportBuffer(start.nextReport());
@@ -168,6 +173,15 @@ public final class SiteState {
 
   public EventStore store() {
     return store;
+  }
+
+  public SavedIds ids() {
+    return ids;
+  }
+
+  /** The answer that an earlier batch with this idempotency key settles. */
+  public Optional<Receipt> receiptFor(Batch.Identity identity) {
+    return ids.receiptFor(identity).or(() -> store.receiptFor(identity));
   }
 
   public Indexer indexer() {
@@ -341,17 +355,21 @@ public final class SiteState {
    * Saves a batch unless it was saved before. Its proposer has looked among the batches before the
    * last checkpoint, so a member that replays from there reaches the same answer without them.
    */
-  public Receipt save(byte[] batch, long stampMs, long proposerEpoch) {
+  public Receipt save(Entry.Fresh offer, long stampMs, long proposerEpoch) {
     if (sealed || doubt.failed() || proposerEpoch != epoch) {
       return new Receipt.TryAgain();
     }
     if (stampMs < closedMs() - STALE_STAMP_MS && catalog.level().allows(FeatureLevel.V13)) {
       return new Receipt.TryAgain();
     }
-    BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(batch));
-    Optional<Receipt> earlier = Optional.ofNullable(header.identity()).flatMap(store::receiptFor);
+    BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(offer.batch()));
+    Optional<Receipt> earlier = Optional.ofNullable(header.identity()).flatMap(this::receiptFor);
     if (earlier.isPresent()) {
       return earlier.get();
+    }
+    Optional<SavedIds.Checked> checked = ids.check(offer);
+    if (checked.isEmpty()) {
+      return new Receipt.TryAgain();
     }
     long nowMs = Math.max(Math.max(stampMs, savedAtMs), closedMs() + 1);
     if (header.oldestMs() < nowMs - Time.LATEST_MS - Time.IN_FLIGHT_MS) {
@@ -363,12 +381,22 @@ public final class SiteState {
         return new Receipt.Overtaken();
       }
       move.applyTo(bookmarks);
-      if (header.count() == 0) {
-        return new Receipt.Saved(store.publicSeq(store.nextSeq()), 0, nowMs, 0);
+    }
+    Receipt.Saved receipt;
+    if (header.count() == 0) {
+      receipt = new Receipt.Saved(store.publicSeq(store.nextSeq()), 0, nowMs, header.shiftMs());
+    } else {
+      savedAtMs = nowMs;
+      ids.add(checked.get(), store.nextSeq());
+      receipt = store.add(offer.batch(), nowMs);
+    }
+    if (offer.sifting() != null && !offer.sifting().skipped().equals(Receipt.Skipped.NONE)) {
+      receipt = receipt.with(offer.sifting().skipped());
+      if (header.identity() != null) {
+        ids.keep(header.identity(), receipt, epoch);
       }
     }
-    savedAtMs = nowMs;
-    return store.add(batch, nowMs);
+    return receipt;
   }
 
   /** Returns whether the move was in turn, and so took effect. */
@@ -445,6 +473,7 @@ public final class SiteState {
         Math.floorDiv(beat, EXPIRE_EVERY_BEATS) > Math.floorDiv(closedBeat, EXPIRE_EVERY_BEATS);
     closedBeat = Math.max(closedBeat, beat);
     store.discountLeap(leapMs, closedMs());
+    ids.discountLeap(leapMs, closedMs());
     closedSeq = store.firstSavedAfter(closedMs());
     indexer.advance();
     long reservedFromMs = reservedFromMs();
@@ -474,6 +503,7 @@ public final class SiteState {
           archive.expireBefore(ownMs - 2 * Time.EARLIEST_MS);
         });
     if (expires) {
+      ids.expire(closedMs());
       tape.keepFrom(
           lanes().stream()
               .mapToLong(cache -> cache.histories().firstShelvedPosition())
@@ -592,6 +622,7 @@ public final class SiteState {
         .forEach(this::closeLane);
     catalog = later;
     store.adopt(later.streams());
+    ids.adopt(later);
     lists.setFilled(later.extras().getFilledListsList());
     awaitingLists.clear();
     indexer.onNewRules();

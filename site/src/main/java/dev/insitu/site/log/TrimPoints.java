@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * lists.
  */
 public final class TrimPoints {
-  private record Point(long index, long nextSeq) {}
+  private record Point(long index, long nextSeq, long epoch) {}
 
   private final ArrayDeque<Point> carried = new ArrayDeque<>();
   private @Nullable Point carrying;
@@ -18,16 +18,25 @@ public final class TrimPoints {
 
   public void note(long index, Entry.Move move) {
     if (move instanceof Entry.Checkpoint checkpoint) {
-      carrying = new Point(SiteLists.firstNeeded(checkpoint.lists(), index), checkpoint.nextSeq());
+      carrying =
+          new Point(
+              SiteLists.firstNeeded(checkpoint.lists(), index),
+              checkpoint.nextSeq(),
+              checkpoint.step());
     } else if (move instanceof Entry.Report report && report.carriedAll() && carrying != null) {
       carried.add(carrying);
       carrying = null;
     }
   }
 
-  /** The last index at which replay may start, given the oldest event that is still kept. */
-  public long latest(long firstSeq) {
-    while (!carried.isEmpty() && carried.peek().nextSeq() <= firstSeq) {
+  /**
+   * The last index at which replay may start, given the oldest event and the epoch of the oldest
+   * receipt that are still kept.
+   */
+  public long latest(long firstSeq, long oldestEpoch) {
+    while (!carried.isEmpty()
+        && carried.peek().nextSeq() <= firstSeq
+        && carried.peek().epoch() <= oldestEpoch) {
       latest = carried.remove().index();
     }
     return latest;

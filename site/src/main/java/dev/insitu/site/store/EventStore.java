@@ -5,7 +5,6 @@ import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.protocol.codec.RowLayout;
 import dev.insitu.rules.Event;
-import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
@@ -86,16 +85,13 @@ public final class EventStore {
   @SuppressWarnings("UnusedVariable")
   private int fetched;
 
-  private record IdempotencyKey(long high, long low) {
-    IdempotencyKey(Batch.Identity identity) {
-      this(identity.keyHigh(), identity.keyLow());
-    }
-
-    @Override
-    public int hashCode() {
-      return (int) KeyedHash.of(high ^ low);
-    }
-  }
+  /**
+   * An event as it was saved.
+   *
+   * @param shiftMs what was added to the times that its batch was sent with
+   * @param agedFromMs when it was saved, plus the leaps of time since
+   */
+  public record Original(Schema stream, Event event, long shiftMs, long agedFromMs) {}
 
   /** All events of this batch and of the earlier ones are dated before {@code datedBeforeMs}. */
   private record Stored(
@@ -292,6 +288,28 @@ public final class EventStore {
     Stored stored = holding(seq);
     int row = (int) (seq - stored.firstSeq());
     return new SavedEvent(seq, stored.savedAtMs(), read(stored, row, row + 1)[0]);
+  }
+
+  /** An event that is held, with the columns of its own batch. */
+  public Original original(long seq) {
+    Stored stored = holding(seq);
+    int row = (int) (seq - stored.firstSeq());
+    return new Original(
+        stored.version().schema,
+        readAsSaved(stored, row, row + 1)[0],
+        stored.header().shiftMs(),
+        agedFromMs.getLong(batchOf(seq)));
+  }
+
+  /** The columns of a batch, from its encoding of them. */
+  public Schema columnsOf(byte[] encodedStream) {
+    return versions.of(encodedStream).schema;
+  }
+
+  /** The first event whose age counts from this instant or a later one. */
+  public long firstAgedFrom(long timeMs) {
+    int index = countWhile(stored -> agedFromMs.getLong(batchOf(stored.firstSeq())) < timeMs);
+    return index < batches.size() ? batches.get(index).firstSeq() : nextSeq;
   }
 
   /** The event's time, without decoding it. It is {@link Time#MAX_TIME} once it has expired. */

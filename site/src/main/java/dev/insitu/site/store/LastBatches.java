@@ -29,7 +29,7 @@ public final class LastBatches {
   }
 
   /** The instant from which a batch's age counts, once time has leapt to {@code toMs}. */
-  static long afterLeap(long agedFromMs, long leapMs, long toMs) {
+  public static long afterLeap(long agedFromMs, long leapMs, long toMs) {
     return Math.max(agedFromMs, Math.min(toMs, agedFromMs + leapMs));
   }
 

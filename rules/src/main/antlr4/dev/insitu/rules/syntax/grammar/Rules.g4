@@ -9,7 +9,8 @@ singleStream : CREATE createStream ';'? EOF ;
 singleTest : test EOF ;
 
 createList   : LIST name ;
-createStream : STREAM name '(' column (',' column)* ')' ;
+createStream : STREAM name '(' column (',' column)* ')' unique? ;
+unique       : UNIQUE '(' name (',' name)* ')' ;
 column
   : name
     (TEXT | INT | BOOLEAN | DECIMAL '(' precision=number (',' scale=number)? ')'
@@ -70,7 +71,7 @@ name
   : NAME | ALL | AT | BOOLEAN | HOURS | INT | MILLISECONDS | MINUTES | PATTERN | PROBABILITY
   | QUIET | RULE | SECONDS | SITES | STREAM | TEXT | UNCERTAIN | WAIT | DEFAULT | IS | NULL
   | BETWEEN | DAYS | DECIMAL | FILTER | LIST | PERMUTE | SETTLE | STARTS | STRICT
-  | CASE | WHEN | THEN | ELSE | END | FROM | NOW | SEVERITY
+  | CASE | WHEN | THEN | ELSE | END | FROM | NOW | SEVERITY | UNIQUE
   ;
 
 ALL          : 'ALL' ;
@@ -124,6 +125,7 @@ TEXT         : 'TEXT' ;
 THEN         : 'THEN' ;
 TRUE         : 'TRUE' ;
 UNCERTAIN    : 'UNCERTAIN' ;
+UNIQUE       : 'UNIQUE' ;
 WAIT         : 'WAIT' ;
 WHEN         : 'WHEN' ;
 WHERE        : 'WHERE' ;

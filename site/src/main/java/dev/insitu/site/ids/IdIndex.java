@@ -1,0 +1,151 @@
+package dev.insitu.site.ids;
+
+import dev.insitu.site.store.PagedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the events that may have an id, by its hash. The newest table is in the heap, and the
+ * others lie on the pages. Those are grouped behind Bloom filters of two bytes an id, so a new id
+ * seldom costs a read. A group holds an eighth of all ids, so there are about nine at any rate.
+ * journal/record-identity.md has the alternatives.
+ */
+final class IdIndex {
+  private static final int GROUPS = 8;
+
+  /** Eight bits in a block of two words let about one absent id in 700 pass. */
+  private static final int IDS_PER_BLOCK = 8;
+
+  /** A larger group would need too large an array. */
+  private static final int LARGEST_GROUP = 1 << 27;
+
+  private static final class Group {
+    final List<IdTable> tables = new ArrayList<>();
+    final long[] filter;
+    long room;
+
+    Group(int capacity) {
+      filter = new long[2 * (1 + capacity / IDS_PER_BLOCK)];
+      room = capacity;
+    }
+
+    /** The blocks are in the order of the hashes, as a table's slots are. */
+    int blockOf(long top) {
+      return 2 * (int) ((top >>> Integer.SIZE) * (filter.length / 2) >>> Integer.SIZE);
+    }
+
+    void add(long top) {
+      int block = blockOf(top);
+      long mixed = mix(top);
+      filter[block] |= fourBits(mixed >>> 40);
+      filter[block + 1] |= fourBits(mixed >>> 16);
+    }
+  }
+
+  private final PagedLog pages;
+  private final IdLimits limits;
+  private final List<Group> groups = new ArrayList<>();
+  private @Nullable IdTable open;
+  private long movedIds;
+
+  /** How many the last table held. The next begins that large, and seldom has to grow. */
+  private int lastSize;
+
+  IdIndex(PagedLog pages, IdLimits limits) {
+    this.pages = pages;
+    this.limits = limits;
+  }
+
+  /** With some that have expired, since a table goes only as a whole. */
+  long size() {
+    return movedIds + (open == null ? 0 : open.size());
+  }
+
+  long heldBytes() {
+    return groups.stream().mapToLong(group -> (long) Long.BYTES * group.filter.length).sum()
+        + (open == null ? 0 : open.heldBytes());
+  }
+
+  /** Numbers must come in rising order. */
+  void add(long hash, long seq) {
+    if (open != null && !open.hasRoomFor(seq, limits.tableSlots())) {
+      move(open);
+    }
+    if (open == null) {
+      open = new IdTable(seq, Math.min(lastSize, limits.tableSlots() / 2));
+    }
+    open.add(limits.cut(hash), seq);
+  }
+
+  /**
+   * Offers the numbers that may have this hash, until one passes. It may leave out those before
+   * {@code fromSeq}.
+   */
+  boolean anyMatch(long wholeHash, long fromSeq, LongPredicate test) {
+    long hash = limits.cut(wholeHash);
+    if (open != null && open.anyMatch(hash, test)) {
+      return true;
+    } else if (open != null && open.firstSeq <= fromSeq) {
+      return false;
+    }
+    long top = IdTable.topOf(hash);
+    long mixed = mix(top);
+    long first = fourBits(mixed >>> 40);
+    long second = fourBits(mixed >>> 16);
+    for (int i = groups.size() - 1; i >= 0; i--) {
+      Group group = groups.get(i);
+      int block = group.blockOf(top);
+      if (((~group.filter[block] & first) | (~group.filter[block + 1] & second)) == 0) {
+        for (IdTable table : group.tables) {
+          if (table.lastSeq() >= fromSeq && table.anyMatch(hash, test, pages)) {
+            return true;
+          }
+        }
+      }
+    }
+    return false;
+  }
+
+  /** Afterwards it reads nothing that was put on the pages before this event was added. */
+  void forgetBefore(long seq) {
+    if (open != null && open.firstSeq < seq) {
+      move(open);
+    }
+    while (!groups.isEmpty()) {
+      List<IdTable> oldest = groups.get(0).tables;
+      if (oldest.get(0).lastSeq() >= seq) {
+        return;
+      }
+      movedIds -= oldest.remove(0).size();
+      if (oldest.isEmpty()) {
+        groups.remove(0);
+      }
+    }
+  }
+
+  private void move(IdTable table) {
+    if (groups.isEmpty() || groups.get(groups.size() - 1).room < table.size()) {
+      long tables = Math.min(movedIds / GROUPS, LARGEST_GROUP) / table.size();
+      groups.add(new Group((int) (tables + 1) * table.size()));
+    }
+    Group group = groups.get(groups.size() - 1);
+    table.moveTo(pages, group::add);
+    group.tables.add(table);
+    group.room -= table.size();
+    movedIds += table.size();
+    lastSize = table.size();
+    open = null;
+  }
+
+  private static long mix(long top) {
+    long mixed = (top >>> (Long.SIZE - IdTable.HASH_BITS)) * 0x9E3779B97F4A7C15L;
+    return (mixed ^ mixed >>> Integer.SIZE) * 0xBF58476D1CE4E5B9L;
+  }
+
+  /** A shift counts only its lowest six bits. */
+  private static long fourBits(long choice) {
+    return 1L << choice | 1L << (choice >>> 6) | 1L << (choice >>> 12) | 1L << (choice >>> 18);
+  }
+}

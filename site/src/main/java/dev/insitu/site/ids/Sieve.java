@@ -1,0 +1,138 @@
+package dev.insitu.site.ids;
+
+import dev.insitu.ingest.Records;
+import dev.insitu.ingest.Rejections;
+import dev.insitu.ingest.RowId;
+import dev.insitu.ingest.RowNotes;
+import dev.insitu.rules.Event;
+import dev.insitu.site.store.EventStore;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts the rows of one batch into new ones, repeats and bad ones. A hash only says where to look:
+ * no row is left out unless its id itself has been found.
+ */
+final class Sieve {
+  final BitSet fresh = new BitSet();
+  final List<Rejections.Row> rejected = new ArrayList<>();
+  int repeats;
+
+  private final Rows rows;
+  private final RowNotes notes;
+  private final StreamIds saved;
+  private final EventStore store;
+  private final long shiftMs;
+  private final long expiredBeforeMs;
+  private final long[] hashes;
+
+  /** The new rows so far. */
+  private final IdTable own;
+
+  /** The event after the one that the row before repeated, or -1. */
+  private long guess = -1;
+
+  // Of the row in hand.
+  private int row;
+  private @Nullable Event event;
+  private @Nullable String conflict;
+
+  /** An id has expired if its event was both saved and dated before {@code expiredBeforeMs}. */
+  Sieve(Rows rows, RowNotes notes, StreamIds saved, EventStore store, long expiredBeforeMs) {
+    this.rows = rows;
+    this.notes = notes;
+    this.saved = saved;
+    this.store = store;
+    this.shiftMs = rows.events().header().shiftMs();
+    this.expiredBeforeMs = expiredBeforeMs;
+    this.hashes = rows.hashes();
+    this.own = new IdTable(0, rows.size());
+  }
+
+  /** Goes through all rows, or only up to the first bad one. */
+  void run(boolean passesBadRows) {
+    for (row = 0; row < hashes.length && (passesBadRows || rejected.isEmpty()); row++) {
+      event = null;
+      conflict = null;
+      if (isRepeat()) {
+        repeats++;
+      } else if (conflict != null) {
+        rejected.add(new Rejections.Row(notes.line(row), conflict, true));
+      } else if (notes.hasUntimelyRows() && !notes.accepted().contain(event().time())) {
+        long timeMs = event().time();
+        String reason = notes.accepted().refusal(timeMs, timeMs - shiftMs, notes.senderNowMs());
+        rejected.add(new Rejections.Row(notes.line(row), reason, false));
+      } else {
+        fresh.set(row);
+        if (rows.hasId(row)) {
+          own.add(hashes[row], row);
+        }
+      }
+    }
+  }
+
+  private boolean isRepeat() {
+    long guessed = guess;
+    guess = -1;
+    RowId id = rows.marks().id(row);
+    long seq = id == null ? -1 : saved.find(id, 0, guessed);
+    if (seq >= 0) {
+      guess = seq + 1;
+      return true;
+    } else if (!rows.isUnique()) {
+      return id != null && own.anyMatch(hashes[row], it -> id.equals(rows.marks().id((int) it)));
+    }
+    return own.anyMatch(hashes[row], this::repeatsRow)
+        || saved.anyUnique(hashes[row], 0, guessed, this::repeatsSaved);
+  }
+
+  private boolean repeatsRow(long earlierRow) {
+    int other = (int) earlierRow;
+    Event earlier = rows.get(other);
+    if (!rows.sharesId(event(), rows.stream(), earlier)) {
+      return false;
+    }
+    Optional<String> difference =
+        hasTime(rows.marks().isTimed(other), earlier.time() - shiftMs)
+            ? Records.difference(rows.stream(), earlier, rows.stream(), event())
+            : Optional.of("time");
+    difference.ifPresent(column -> noteConflict("an earlier row of this batch", column));
+    return difference.isEmpty();
+  }
+
+  private boolean repeatsSaved(long seq) {
+    EventStore.Original earlier = store.original(seq);
+    if (!rows.sharesId(event(), earlier.stream(), earlier.event())) {
+      return false;
+    }
+    boolean wasTimed = saved.marksOf(seq).isTimed(0);
+    Optional<String> difference =
+        hasTime(wasTimed, earlier.event().time() - earlier.shiftMs())
+            ? Records.difference(earlier.stream(), earlier.event(), rows.stream(), event())
+            : Optional.of("time");
+    boolean isInForce = Math.max(earlier.agedFromMs(), earlier.event().time()) >= expiredBeforeMs;
+    guess = seq + 1;
+    if (difference.isPresent() && isInForce) {
+      noteConflict("the saved event " + store.publicSeq(seq), difference.get());
+    }
+    // A row that passed the test of its age may get here after its id has expired.
+    return difference.isEmpty() && (isInForce || wasTimed);
+  }
+
+  /** Whether the row was sent with this time, or both were sent without one. */
+  private boolean hasTime(boolean timed, long sentMs) {
+    return timed == rows.marks().isTimed(row) && (!timed || sentMs == event().time() - shiftMs);
+  }
+
+  private void noteConflict(String place, String column) {
+    conflict = Records.conflict(rows.unique(), rows.stream(), event(), place, column);
+  }
+
+  private Event event() {
+    event = event == null ? rows.get(row) : event;
+    return event;
+  }
+}

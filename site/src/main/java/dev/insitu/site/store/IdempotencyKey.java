@@ -1,0 +1,16 @@
+package dev.insitu.site.store;
+
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.site.log.Batch;
+
+/** The digest of a client's key, without that of the body. */
+public record IdempotencyKey(long high, long low) {
+  public IdempotencyKey(Batch.Identity identity) {
+    this(identity.keyHigh(), identity.keyLow());
+  }
+
+  @Override
+  public int hashCode() {
+    return (int) KeyedHash.of(high ^ low);
+  }
+}
