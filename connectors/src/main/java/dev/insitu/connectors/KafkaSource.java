@@ -270,7 +270,8 @@ public final class KafkaSource implements Connector {
           new Offer(
               backlog,
               batch,
-              CompletableFuture.completedFuture(events).thenCompose(it -> site.save(it, name()))));
+              CompletableFuture.completedFuture(events.withNotes(batch.notes()))
+                  .thenCompose(it -> site.save(it, name()))));
     }
     return offers;
   }
@@ -298,7 +299,11 @@ public final class KafkaSource implements Connector {
     boolean busy = false;
     for (Offer offer : offers) {
       try {
-        if (!(offer.receipt().get() instanceof Receipt.Saved)) {
+        Receipt receipt = offer.receipt().get();
+        if (receipt instanceof Receipt.Refused refused) {
+          offer.backlog().onRefused(refused.rows());
+          continue;
+        } else if (!(receipt instanceof Receipt.Saved)) {
           return false;
         }
         offer.backlog().onSaved(offer.batch());

@@ -1,9 +1,12 @@
 package dev.insitu.connectors;
 
 import dev.insitu.ingest.Intake;
+import dev.insitu.ingest.Rejections;
+import dev.insitu.ingest.RowNotes;
 import dev.insitu.site.log.Batch;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -59,6 +62,9 @@ final class PartitionBacklog {
 
   /** Why the site can't take the first record even by itself, if it can't. */
   private @Nullable String refusal;
+
+  /** By offset, why the site has refused records of the batch that is being offered. */
+  private final Map<Long, String> refusedRows = new HashMap<>();
 
   PartitionBacklog(String name, Map<String, Long> savedBookmarks) {
     this(name, PartitionHistory.UNKNOWN.topic(), savedBookmarks);
@@ -214,12 +220,12 @@ final class PartitionBacklog {
 
   private PartitionBatch decode(Intake intake) {
     if (records.isEmpty()) {
-      return new PartitionBatch(0, bookmark, List.of(), List.of(), List.of(), 0);
+      return new PartitionBatch(0, bookmark, List.of(), RowNotes.NONE, List.of(), List.of(), 0);
     }
     return refusal != null
         ? PartitionBatch.refusing(records.get(0), refusal)
         : PartitionBatch.of(
-            records.subList(0, Math.min(mostRecords, records.size())), intake, trail);
+            records.subList(0, Math.min(mostRecords, records.size())), intake, trail, refusedRows);
   }
 
   /** The letters for what the site has refused. A reader that fails to write them must stop. */
@@ -268,8 +274,16 @@ final class PartitionBacklog {
     unwritten.addAll(batch.deadLetters());
     lastMoveRefused = !batch.deadLetters().isEmpty();
     refusal = null;
+    refusedRows.clear();
     // Batches grow back, since it may have been only a few records that were costly.
     mostRecords = (int) Math.min(Integer.MAX_VALUE, mostRecords + mostRecords / 4L + 1);
+  }
+
+  /** The last batch has rows that are too old, or whose ids belong to other events. */
+  void onRefused(Rejections rows) {
+    for (Rejections.Row row : rows.rows()) {
+      refusedRows.putIfAbsent(records.get((int) row.line() - 1).offset(), row.reason());
+    }
   }
 
   /** The site will never take this batch whole. */

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.insitu.ingest.BadBatch;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
+import dev.insitu.ingest.RowNotes;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -23,12 +24,14 @@ import org.apache.kafka.clients.producer.ProducerRecord;
 /**
  * Consecutive records of one partition, sorted into events and dead letters.
  *
+ * @param notes an event's line in these is its record's place among the records, from 1
  * @param extras for each event, the fields that the stream has no column for
  */
 record PartitionBatch(
     int records,
     long nextOffset,
     List<Event> events,
+    RowNotes notes,
     List<DeadLetter> deadLetters,
     List<Map<String, CharSequence>> extras,
     long bytes) {
@@ -62,12 +65,20 @@ record PartitionBatch(
 
   /** As many of the records, from the first on, as make one batch. */
   static PartitionBatch of(List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake) {
-    return of(fetched, intake, ReadTrail.NONE);
+    return of(fetched, intake, ReadTrail.NONE, Map.of());
   }
 
-  /** The same, but what the trail doubts is refused. */
+  /**
+   * The same, but what the trail doubts is refused, unless UNIQUE lets the site tell.
+   *
+   * @param refusals by offset, why the site has refused some of them
+   */
   static PartitionBatch of(
-      List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake, ReadTrail trail) {
+      List<ConsumerRecord<byte[], byte[]>> fetched,
+      Intake intake,
+      ReadTrail trail,
+      Map<Long, String> refusals) {
+    RowNotes.Builder notes = new RowNotes.Builder(intake);
     List<Event> events = new ArrayList<>();
     List<DeadLetter> deadLetters = new ArrayList<>();
     List<Map<String, CharSequence>> extras = new ArrayList<>();
@@ -83,14 +94,19 @@ record PartitionBatch(
       try {
         if (value.length > MAX_BYTES) {
           deadLetters.add(new DeadLetter(record, "the record has over " + MAX_BYTES + " bytes"));
-        } else if (trail.doubts(record, intake.nowMs())) {
+        } else if (refusals.containsKey(record.offset())) {
+          deadLetters.add(new DeadLetter(record, refusals.get(record.offset())));
+        } else if (intake.stream().unique().isEmpty() && trail.doubts(record, intake.nowMs())) {
           deadLetters.add(new DeadLetter(record, MAY_BE_SAVED));
         } else {
+          RowNotes.Builder own = new RowNotes.Builder(intake);
           events.addAll(
               BatchFormat.decodeRecord(
                   RecordValue.unwrap(value, intake.stream()),
                   intake.withUntimedMs(untimedMs),
+                  own,
                   extras::add));
+          notes.addAll(taken + 1, own);
         }
       } catch (BadBatch | RecordValue.Unreadable bad) {
         extras.subList(before, extras.size()).clear();
@@ -99,7 +115,13 @@ record PartitionBatch(
       bytes += Math.max(value.length, sizeOf(events.subList(before, events.size())));
     }
     return new PartitionBatch(
-        taken, fetched.get(taken - 1).offset() + 1, events, deadLetters, extras, bytes);
+        taken,
+        fetched.get(taken - 1).offset() + 1,
+        events,
+        notes.build(),
+        deadLetters,
+        extras,
+        bytes);
   }
 
   /** The names of the fields that the stream has no column for. */
@@ -112,7 +134,13 @@ record PartitionBatch(
   /** A batch that only passes over this record. */
   static PartitionBatch refusing(ConsumerRecord<byte[], byte[]> record, String reason) {
     return new PartitionBatch(
-        1, record.offset() + 1, List.of(), List.of(new DeadLetter(record, reason)), List.of(), 0);
+        1,
+        record.offset() + 1,
+        List.of(),
+        RowNotes.NONE,
+        List.of(new DeadLetter(record, reason)),
+        List.of(),
+        0);
   }
 
   /** Roughly, and with the values that were filled in. */

@@ -63,12 +63,6 @@ public enum BatchFormat {
    * @param leftOut gets those fields of each event in turn, as JSON by their names
    */
   public static List<Event> decodeRecord(
-      byte[] value, Intake intake, Consumer<Map<String, CharSequence>> leftOut) {
-    return decodeRecord(value, intake, new RowNotes.Builder(intake), leftOut);
-  }
-
-  /** The same, with the notes that a site needs to save rows that have ids. */
-  public static List<Event> decodeRecord(
       byte[] value,
       Intake intake,
       RowNotes.Builder notes,

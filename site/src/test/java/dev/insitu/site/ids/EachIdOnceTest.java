@@ -15,8 +15,9 @@ import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 
 /**
- * Members that lag and restart propose overlapping batches for hours, with hashes so short that most
- * collide. Each receipt must be the one that a map of all saved ids gives at its place in the log.
+ * Members that lag and restart propose overlapping batches for hours, with hashes so short that
+ * most collide. Each receipt must be the one that a map of all saved ids gives at its place in the
+ * log.
  */
 class EachIdOnceTest {
   private static final String COLUMNS = "CREATE STREAM s (a TEXT, b INT, n INT)";
@@ -46,7 +47,8 @@ class EachIdOnceTest {
     site =
         new SiteOfThree(
             COLUMNS + (isUnique ? " UNIQUE (a, b)" : ""),
-            new IdLimits(16 << random.nextInt(5), random.nextBoolean() ? 40 : random.nextInt(4, 10)));
+            new IdLimits(
+                16 << random.nextInt(5), random.nextBoolean() ? 40 : random.nextInt(4, 10)));
     for (int round = 0; round < 100; round++) {
       List<Sent> inFlight = new ArrayList<>();
       for (int left = random.nextInt(1, 5); left > 0; left--) {
@@ -94,7 +96,8 @@ class EachIdOnceTest {
         made.add(new Row(made.size(), site.nowMs, 0));
         rows.add(made.get(made.size() - 1));
       } else {
-        int back = 1 + random.nextInt(random.nextBoolean() ? recent.size() : Math.min(4, recent.size()));
+        int back =
+            1 + random.nextInt(random.nextBoolean() ? recent.size() : Math.min(4, recent.size()));
         recent.stream().skip(recent.size() - back).limit(random.nextInt(1, 4)).forEach(rows::add);
       }
       if (random.nextInt(6) == 0) {
@@ -122,6 +125,7 @@ class EachIdOnceTest {
         .map(event -> event.event().value(0))
         .isEqualTo(fresh);
     assertThat(receipt.skipped().rejected().rows()).map(Rejections.Row::line).isEqualTo(conflicts);
-    assertThat(receipt.skipped().repeats()).isEqualTo(rows.size() - fresh.size() - conflicts.size());
+    assertThat(receipt.skipped().repeats())
+        .isEqualTo(rows.size() - fresh.size() - conflicts.size());
   }
 }

@@ -53,7 +53,8 @@ class SavedIdsTest {
     site.save(rows("T,a,1"));
 
     assertThat(outcome(site.save(rows("T,b,2", "", "T,a,9"))))
-        .isEqualTo("4 conflicts: the id (id 'a') belongs to the saved event 0, which has another n");
+        .isEqualTo(
+            "4 conflicts: the id (id 'a') belongs to the saved event 0, which has another n");
     assertThat(outcome(site.save(rows("T,b,2", (atMs + 1) + ",b,2"))))
         .isEqualTo(
             "3 conflicts: the id (id 'b') belongs to an earlier row of this batch, which has another time");

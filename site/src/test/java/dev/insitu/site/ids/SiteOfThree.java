@@ -68,7 +68,8 @@ final class SiteOfThree {
 
   void adopt(String statement) {
     stream = Script.parseStream(statement);
-    members[0].receive("c0", new Message.Catalog(++catalogVersion, nowMs, List.of(stream), List.of()));
+    members[0].receive(
+        "c0", new Message.Catalog(++catalogVersion, nowMs, List.of(stream), List.of()));
     pass(1000);
   }
 

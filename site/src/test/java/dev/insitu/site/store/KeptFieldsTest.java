@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
 import dev.insitu.ingest.KeptFields;
+import dev.insitu.ingest.RowNotes;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
@@ -54,7 +55,10 @@ class KeptFieldsTest {
       assertThat(store.get(seq).event().values()).containsExactly(new Value.Int(1));
 
       store.adopt(List.of(later));
-      Event right = BatchFormat.decodeRecord(record, intake(later), fields -> {}).get(0);
+      Event right =
+          BatchFormat.decodeRecord(
+                  record, intake(later), new RowNotes.Builder(intake(later)), fields -> {})
+              .get(0);
       assertThat(store.get(seq).event()).isEqualTo(right);
       assertThat(store.page("s", seq, 1))
           .isEqualTo(new EventPage(later, List.of(new SavedEvent(seq, 0, right))));
@@ -78,7 +82,10 @@ class KeptFieldsTest {
     store.adopt(List.of(later));
 
     assertThat(store.get(0).event())
-        .isEqualTo(BatchFormat.decodeRecord(record, intake(later), extra -> {}).get(0));
+        .isEqualTo(
+            BatchFormat.decodeRecord(
+                    record, intake(later), new RowNotes.Builder(intake(later)), extra -> {})
+                .get(0));
   }
 
   @Test
@@ -94,7 +101,10 @@ class KeptFieldsTest {
   private long save(byte[] record) {
     store.adopt(List.of(KNOWN));
     List<Map<String, CharSequence>> fields = new ArrayList<>();
-    Event event = BatchFormat.decodeRecord(record, intake(KNOWN), fields::add).get(0);
+    Event event =
+        BatchFormat.decodeRecord(
+                record, intake(KNOWN), new RowNotes.Builder(intake(KNOWN)), fields::add)
+            .get(0);
     List<Event> kept = List.of(KeptFields.keep(event, fields.get(0), dropped::add));
     Batch batch = new Batch(KeptFields.addTo(KNOWN), null, 0, kept);
     return store.add(BatchCodec.encode(batch), 0).firstSeq();
