@@ -47,6 +47,8 @@ class ConsoleMishapsTest {
       CREATE STREAM talks (talker TEXT, duration INT);
       CREATE RULE lone ON talks PARTITION BY talker WITHIN 1 HOUR
         HAVING COUNT(*) <= 2 AND SUM(duration) >= 100 SETTLE 5 SECONDS;
+      CREATE STREAM taps (card TEXT);
+      CREATE RULE twice ON taps PARTITION BY card WITHIN 1 MINUTE HAVING COUNT(*) >= 2;
       CREATE RULE by_agent ON pay PARTITION BY agent WITHIN 1 HOUR HAVING COUNT(*) >= 900;
       CREATE RULE by_amount ON pay PARTITION BY amount WITHIN 1 HOUR HAVING COUNT(*) >= 900;
       CREATE RULE large ON pay PARTITION BY buyer WITHIN 1 HOUR WHERE amount = 100 HAVING COUNT(*) >= 1;
@@ -140,11 +142,81 @@ class ConsoleMishapsTest {
     investigate("ada");
     assertThat(page.locator("#key-rules .pill.match")).hasCount(1);
     assertThat(page.locator("#key-rules .row > :first-child").allTextContents())
-        .contains("by_agent", "large", "huge", "by_mail", "by_start", "strange")
-        .doesNotContain("by_amount");
+        .contains("large", "huge");
+    assertThat(String.join(" ", page.locator("#key-rules .unseen").allTextContents()))
+        .contains("agent of pay", "LOWER(mail) of pay", "LEFT(mail, 3) of pay", "guest of visit")
+        .doesNotContain("amount");
     open("investigate?rule=gone&value=ada");
     page.reload();
     assertThat(page.locator("#key-rules .pill.match")).hasCount(1);
+  }
+
+  @Test
+  void anAlertWhoseFirstEventHasLeftTheWindowComesFirst() throws Exception {
+    long nowMs = coordinator.get("/v1/streams").get("now").asLong();
+    String rows = "time,card\n%d,c7\n%d,c7\n".formatted(nowMs - 70_000, nowMs - 15_000);
+    cluster.run("send", "--stream=taps", "--site=s0", cluster.file("taps.csv", rows));
+    TestCluster.await(() -> newestCase("c7").has("id"));
+
+    open("investigate?column=card&value=c7");
+
+    assertThat(page.locator("#key-rules .verdict")).containsText("It was alerted for the window");
+    assertThat(page.locator("#key-cases")).hasText("Case " + newestCase("c7").get("id") + " open");
+    assertThat(page.locator("#key-alerts a.row").boundingBox().y)
+        .isLessThan(page.locator("#key-rules").boundingBox().y);
+  }
+
+  @Test
+  void aKeyThatNoSiteHasSeenIsNotCalledClear() throws Exception {
+    caseOf("+385914");
+    open("investigate?column=agent&value=x");
+    assertThat(page.locator("#key-rules .pill.clear")).hasCount(1);
+    investigate("+385914");
+    assertThat(page.locator("#key-rules .unseen")).hasText("Not seen lately as agent of pay.");
+    assertThat(page.locator("#key-rules .pill")).hasCount(0);
+    page.click("#key-rules a:has-text('every rule')");
+    assertThat(page.locator("#key-rules .pill.match")).hasCount(1);
+
+    investigate("+385 (91) 4");
+    page.click("#key-rules a:has-text('+385914')");
+    assertThat(page.locator("#key-rules .pill.match")).hasCount(1);
+  }
+
+  @Test
+  void aMatchThatCompletesDuringAnInvestigationIsAnnounced() throws Exception {
+    open("investigate?column=buyer&value=ned");
+    assertThat(page.locator("#key-rules")).containsText("Not seen");
+    caseOf("ned");
+    page.click("#key-events .outdated:has-text('has changed') button");
+    assertThat(page.locator("#key-rules .pill.match")).hasCount(1);
+    assertThat(page.locator("#key-alerts a.row")).hasCount(1);
+  }
+
+  @Test
+  void aVerdictCoversNoUnseenComment() throws Exception {
+    long id = caseOf("oda");
+    open("case?id=" + id);
+    assertThat(page.locator("#one-case tbody tr")).hasCount(1);
+    coordinator.change("PATCH", "/v1/cases/" + id, "{\"comment\": \"she confirmed the theft\"}");
+    click("Close as a false alarm");
+    assertThat(page.locator("#one-case blockquote")).hasText("she confirmed the theft");
+    assertThat(statusOf(id)).isEqualTo("open");
+    click("Close as fraud");
+    assertThat(page.locator("#one-case h2 .pill")).hasText("fraud");
+  }
+
+  @Test
+  void aShadowThatIsStillPreparingIsPromotedWithItsNewText() throws Exception {
+    openNewRule("edited");
+    cluster.run("rules", "put", "--shadow", cluster.file("rule.sql", rule("edited", 2)));
+    page.reload();
+    assertThat(page.locator("#shadow pre")).hasText(rule("edited", 2));
+    page.fill("#rule-text", rule("edited", 3));
+    page.click("#shadow-rule");
+    assertThat(page.locator("#shadow")).containsText("prepared");
+    click("Promote");
+    assertThat(page.locator("#rule-outcome")).containsText("Version 2 applies from");
+    assertThat(coordinator.get("/v1/rules/edited").get("text").asText()).contains("503");
   }
 
   @Test
@@ -419,6 +491,23 @@ class ConsoleMishapsTest {
     page.click("#list-outcome button");
     assertThat(page.locator("#list-outcome")).containsText("has b");
     assertThat(coordinator.get("/v1/lists/again/b").has("reason")).isFalse();
+  }
+
+  @Test
+  void replacingAnEntryTakesWhatWasTypedAtTheWarning() throws Exception {
+    cluster.run("lists", "put", "exempt", cluster.file("list.txt", "a\n"));
+    coordinator.change("PUT", "/v1/lists/exempt/a", "{\"reason\": \"a test line\"}");
+    open("lists?list=exempt");
+    page.fill("#list-add [name=entry]", "a");
+    click("Add");
+    assertThat(page.locator("#list-outcome")).containsText("already on exempt");
+    page.fill("#list-add [name=reason]", "travelling");
+    page.selectOption("#list-add [name=life]", "in a day");
+    page.click("#list-outcome button");
+    assertThat(page.locator("#list-outcome")).containsText("has a");
+    JsonNode entry = coordinator.get("/v1/lists/exempt/a");
+    assertThat(entry.path("reason").asText()).isEqualTo("travelling");
+    assertThat(entry.has("expires_at")).isTrue();
   }
 
   @Test

@@ -26,7 +26,8 @@ final class CaseEditRoutes {
   private static final int MOST_NAME_CHARACTERS = 200;
   private static final int MOST_KEY_CHARACTERS = 4000;
   private static final Pattern TAG =
-      Pattern.compile("\"([0-9]{1,9})(?:\\.([0-9]{1,18}))?(?:\\.([0-9]{1,18}))?\"");
+      Pattern.compile(
+          "\"([0-9]{1,9})(?:\\.([0-9]{1,18}))?(?:\\.([0-9]{1,18}))?(?:@([0-9]{1,18}))?\"");
   private static final String OPENING = "the body is a JSON object with key, and perhaps comment";
   private static final String EDIT =
       "the body is a JSON object with any of status, assignee and comment";
@@ -61,7 +62,7 @@ final class CaseEditRoutes {
     return coordinator
         .cases()
         .open(OpenCase.newBuilder().setKey(key).setEdit(edit).build(), asked)
-        .thenApply(CaseRoutes::reply);
+        .thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
   }
 
   private CompletableFuture<Reply> edit(Request request) {
@@ -87,10 +88,10 @@ final class CaseEditRoutes {
     return coordinator
         .cases()
         .edit(command.setOverrules(tag.isPresent()).build(), asked)
-        .thenApply(CaseRoutes::reply);
+        .thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
   }
 
-  /** The tag of a coordinator that has yet to be upgraded does not count the alerts. */
+  /** A tag that was given at an earlier feature level lacks the last parts. */
   private static void expect(EditCase.Builder command, String tag) {
     Matcher version = TAG.matcher(tag);
     if (!version.matches()) {
@@ -103,6 +104,9 @@ final class CaseEditRoutes {
     if (version.group(3) != null) {
       command.setExpectedRevisions(Long.parseLong(version.group(3)));
     }
+    if (version.group(4) != null) {
+      command.setExpectedEditedMs(Long.parseLong(version.group(4)));
+    }
   }
 
   private CompletableFuture<Reply> putOnList(Request request) {
@@ -112,7 +116,10 @@ final class CaseEditRoutes {
             .setId(CaseRoutes.idOf(request))
             .setEdit(editBy(asked).setList(request.arguments().get(1)))
             .build();
-    return coordinator.cases().putOnList(note, asked).thenApply(CaseRoutes::reply);
+    return coordinator
+        .cases()
+        .putOnList(note, asked)
+        .thenApply(one -> CaseRoutes.reply(one, coordinator.featureLevel()));
   }
 
   private static CaseEdit.Builder editBy(ChangeRequest asked) {

@@ -2,6 +2,7 @@ package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.coordinator.cases.CaseRows;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseRule;
@@ -20,17 +21,20 @@ public final class CaseJson {
     return status.name().substring("CASE_".length()).toLowerCase(Locale.ROOT);
   }
 
-  static String tagOf(Case one) {
+  /** It covers comments only once every coordinator can read such a tag. */
+  static String tagOf(Case one, FeatureLevel level) {
+    String alerts = "." + CaseRows.alertCount(one);
     String revisions = one.getRevisions() > 0 ? "." + one.getRevisions() : "";
-    return "\"" + one.getVersion() + "." + CaseRows.alertCount(one) + revisions + "\"";
+    String edited = level.allows(FeatureLevel.V15) ? "@" + one.getEditedMs() : "";
+    return "\"" + one.getVersion() + alerts + revisions + edited + "\"";
   }
 
-  static void write(JsonGenerator json, Case one) throws IOException {
+  static void write(JsonGenerator json, Case one, FeatureLevel level) throws IOException {
     json.writeNumberField("id", one.getId());
     json.writeStringField("key", one.getKey());
     json.writeStringField("status", word(one.getStatus()));
     json.writeStringField("assignee", one.getAssignee().isEmpty() ? null : one.getAssignee());
-    json.writeStringField("etag", tagOf(one));
+    json.writeStringField("etag", tagOf(one, level));
     json.writeNumberField("opened_at", one.getOpenedMs());
     if (one.getEditedMs() != 0) {
       json.writeNumberField("edited_at", one.getEditedMs());

@@ -10,6 +10,7 @@ import dev.insitu.api.http.Route;
 import dev.insitu.coordinator.alerts.Spellings;
 import dev.insitu.coordinator.cases.CaseSearch;
 import dev.insitu.ingest.Json;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
@@ -61,7 +62,11 @@ final class CaseRoutes {
             "GET",
             PATH,
             Route.Access.READ,
-            request -> coordinator.cases().find(idOf(request)).thenApply(CaseRoutes::reply)),
+            request ->
+                coordinator
+                    .cases()
+                    .find(idOf(request))
+                    .thenApply(one -> reply(one, coordinator.featureLevel()))),
         new Route("GET", PATH + "/alerts", Route.Access.READ, this::alerts)
             .withQuery("before", "limit"),
         new Route("GET", PATH + "/history", Route.Access.READ, this::history)
@@ -72,12 +77,12 @@ final class CaseRoutes {
     return Request.number("a case's id", request.arguments().get(0));
   }
 
-  static Reply reply(Case one) {
+  static Reply reply(Case one, FeatureLevel level) {
     return new Reply.Whole(
         200,
         "application/json",
-        Json.object(json -> CaseJson.write(json, one)),
-        Map.of("ETag", CaseJson.tagOf(one)));
+        Json.object(json -> CaseJson.write(json, one, level)),
+        Map.of("ETag", CaseJson.tagOf(one, level)));
   }
 
   static CaseStatus statusOf(String word) {
@@ -102,7 +107,11 @@ final class CaseRoutes {
                         CaseCsv.COLUMNS,
                         page.cases().stream().map(this::csvRow),
                         page.next())
-                    : page("cases", page.cases(), CaseJson::write, page.next()));
+                    : page(
+                        "cases",
+                        page.cases(),
+                        (json, one) -> CaseJson.write(json, one, coordinator.featureLevel()),
+                        page.next()));
   }
 
   private CaseSearch searchOf(Request request) {
@@ -135,7 +144,9 @@ final class CaseRoutes {
 
   private String csvRow(Case one) {
     try {
-      return CaseCsv.row(TREES.readTree(Json.object(json -> CaseJson.write(json, one))));
+      return CaseCsv.row(
+          TREES.readTree(
+              Json.object(json -> CaseJson.write(json, one, coordinator.featureLevel()))));
     } catch (IOException impossibleInMemory) {
       throw new UncheckedIOException(impossibleInMemory);
     }

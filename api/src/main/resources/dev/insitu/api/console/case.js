@@ -9,7 +9,7 @@ import { announce } from "./notices.js";
 import { severityOf } from "./records.js";
 
 const ALERTS_A_PAGE = 50;
-const REFUSED = "Somebody has changed this case meanwhile, or an alert has joined it or been revised, so your change was not made.";
+const REFUSED = "Somebody has changed this case meanwhile or commented on it, or an alert has joined it or been revised, so your change was not made.";
 const OVERTAKEN = "Your change was made, but somebody has changed this case again since.";
 
 export const casePage = {
@@ -73,7 +73,7 @@ export function showCase(card, id, onShown = () => {}, complaint = false) {
   }
 
   card.dataset.id = id;
-  return load(card, async () => {
+  return load(card, async (isWanted, outdatedIf) => {
     // The case is read first, so that its tag covers no alert that the list lacks.
     const one = await get(path);
     const [alerts, history, { lists }] = await Promise.all(
@@ -81,6 +81,7 @@ export function showCase(card, id, onShown = () => {}, complaint = false) {
     const offset = alerts.alerts[0]?.offset;
     const newest = offset === undefined ? {} : await get(`v1/alerts/${offset}`).catch(() => ({}));
     onShown(one);
+    outdatedIf(async () => (await get(path)).etag !== one.etag);
     return [heading(one, newest.window), alertsOf(one, path, alerts), work(one, path, history, lists, complaint, { isInSight, conclude })];
   });
 }

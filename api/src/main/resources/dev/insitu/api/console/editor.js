@@ -8,7 +8,7 @@ import { amount, dateTime, duration } from "./format.js";
 import { announce } from "./notices.js";
 import { precisionOf } from "./precision.js";
 import { onRules, pathOf, ruleRow, sentEvents } from "./rules.js";
-import { allShadows, shadowOf, showVersions, startVersions } from "./versions.js";
+import { allShadows, newestOf, shadowOf, showVersions, startVersions } from "./versions.js";
 
 const CHECK_AFTER_MS = 250;
 const COSTS_EVERY_MS = 3000;
@@ -106,7 +106,7 @@ function showList() {
 async function fetchRule(path) {
   try {
     const rule = await patiently(() => get(path));
-    return { base: (rule.preparing ?? rule).text, etag: rule.etag };
+    return { base: newestOf(rule).text, etag: rule.etag };
   } catch (problem) {
     if (problem.status !== 404) throw problem;
   }
@@ -308,7 +308,8 @@ function runAsShadow() {
 }
 
 /** No history shows a shadow's text, so it stays as a draft. */
-function stop({ text, etag }) {
+function stop(shadow) {
+  const { text } = newestOf(shadow);
   const target = name;
   change({ method: "DELETE", subject: shadowPath(target), target, force: "Stop it anyway", onDone() {
     const own = draftOf(target);
@@ -317,15 +318,17 @@ function stop({ text, etag }) {
     if (ownText !== text) drafts.add(target, { ...rest, text });
     setDraft(target, { ...rest, text: ownText });
     return "The shadow has stopped. Its text is kept as a draft.";
-  } }, etag);
+  } }, shadow.etag);
 }
 
 /** The shadow's card follows the cluster, so it may have come to show someone else's text. */
 function promote(shadow) {
-  const proceed = () => putInForce("promote", shadow, { shadowTag: undefined });
+  const newest = newestOf(shadow);
+  const refusal = shadow.refused ? `Version ${shadow.refused.version} of the shadow was refused. ` : "";
+  const proceed = () => putInForce("promote", newest, { shadowTag: undefined });
   if (shadow.etag !== draft?.shadowTag) {
-    showConflict({ subject: shadowPath(name), target: name, force: "Promote this text" }, { base: shadow.text }, proceed);
-  } else if (confirm(`Put this shadow in force as ${name}? Its alerts will then reach the connectors.`)) {
+    showConflict({ subject: shadowPath(name), target: name, force: "Promote this text" }, { base: newest.text }, proceed);
+  } else if (confirm(`${refusal}Put version ${newest.version} of the shadow in force as ${name}? Its alerts will then reach the connectors.`)) {
     proceed();
   }
 }

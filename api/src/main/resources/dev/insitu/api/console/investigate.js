@@ -1,6 +1,7 @@
 // One key: its events at all sites, its status under every rule, and its alerts.
 
 import { address, get, patiently } from "./api.js";
+import { statusOf } from "./case.js";
 import { button, byId, go, html, link, show, span } from "./dom.js";
 import { columnsOf, eventTable, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
 import { count, dateTime, percent, some } from "./format.js";
@@ -10,6 +11,8 @@ import { recordRow } from "./records.js";
 
 const PAGE = 500;
 const MOST_ALERTS = 10;
+// What people put between the digits of a number.
+const SEPARATORS = /[\s\p{Cf}]|(?<![\p{L}])[-()./](?![\p{L}])/gu;
 
 const form = byId("key-form");
 const card = byId("key-events");
@@ -33,17 +36,18 @@ export const investigatePage = {
     fillForm(form, params);
     warnOfStrayMarks(form, "investigate", params, "value");
     byId("key-column").hidden = value === null;
-    unload(byId("key-rules"));
-    unload(byId("key-alerts"));
-    load(card, async (isWanted) => {
+    for (const part of ["key-rules", "key-cases", "key-alerts"]) unload(byId(part));
+    load(card, async (isWanted, outdatedIf) => {
       const keys = await chooseKeys(params, isWanted);
       if (value === null || !isWanted()) return [];
-      showAlerts(value);
+      showAlertsAndCases([value]);
       const [answers, { streams }] = await Promise.all([lookUp(keys, { value, since, until }, after, isWanted), get("v1/streams")]);
+      const spellings = [...new Set([value, ...answers.map(({ found }) => found.key ?? value)])];
+      const alerts = await alertsOf(spellings);
       if (!isWanted()) return [];
-      const spellings = answers.map(({ found }) => found.key ?? value).filter((key) => key !== value);
-      if (spellings.length > 0) showAlerts(value, spellings);
-      showVerdicts(answers, params);
+      showAlertsAndCases(spellings);
+      showVerdicts(answers, params, alerts);
+      outdatedIf(async () => (await alertsOf(spellings))[0]?.offset !== alerts[0]?.offset);
       const telling = answers.filter(({ found }) => found.events.length > 0 || found.unheard.length > 0);
       return (telling.length > 0 ? telling : answers).map((answer) => findings(answer, streams, after));
     });
@@ -85,31 +89,50 @@ async function lookUp(keys, question, after, isWanted) {
   return answers;
 }
 
-/** The spellings are what rules with a computed key make of this one. */
-function showAlerts(key, spellings = []) {
-  show(byId("key-search"), link("search", { key }, "Search all"));
-  load(byId("key-alerts"), async () => {
-    const pages = await Promise.all([...new Set([key, ...spellings])].map((one) =>
-      get(`v1/alerts/search?key=${encodeURIComponent(one)}&limit=${MOST_ALERTS}`)));
-    const byOffset = new Map(pages.flatMap(({ records }) => records).map((record) => [record.offset, record]));
-    const newest = [...byOffset.values()].sort((one, other) => other.raised_at - one.raised_at || other.offset - one.offset).slice(0, MOST_ALERTS);
-    return html("ol", { class: "list", "data-empty": "It has no alerts." }, newest.map((record) => recordRow(record)));
+async function alertsOf(spellings) {
+  const pages = await Promise.all(spellings.map((key) => get(address("v1/alerts/search", { key, limit: MOST_ALERTS }))));
+  const byOffset = new Map(pages.flatMap(({ records }) => records).map((record) => [record.offset, record]));
+  return [...byOffset.values()].sort((one, other) => other.raised_at - one.raised_at || other.offset - one.offset).slice(0, MOST_ALERTS);
+}
+
+/** The further spellings are what rules with a computed key make of the first. */
+function showAlertsAndCases(spellings) {
+  show(byId("key-search"), link("search", { key: spellings[0] }, "Search all"));
+  load(byId("key-alerts"), async () =>
+    html("ol", { class: "list", "data-empty": "It has no alerts." }, (await alertsOf(spellings)).map((record) => recordRow(record))));
+  load(byId("key-cases"), async () => {
+    const pages = await Promise.all(spellings.map((key) => get(address("v1/cases", { key, limit: 1 }))));
+    const newest = new Map(pages.flatMap(({ cases }) => cases).map((one) => [one.id, one]));
+    return [...newest.values()].map((one) =>
+      html("p", {}, link("case", { id: one.id }, `Case ${one.id}`), " ", span(`pill ${one.status}`, statusOf(one))));
   });
 }
 
-function showVerdicts(answers, params) {
+/** "Clear" would suggest that somebody had looked at such a key's events. */
+const isUnseen = ({ found }) => found.events.length === 0 && found.unheard.length === 0 && found.rules.every(({ status }) => status === "clear");
+
+function showVerdicts(answers, params, alerts) {
   const holder = byId("key-rules");
+  const elsewhere = (changes, words) => link("investigate", { ...Object.fromEntries(params), ...changes }, words);
+  const isEmpty = answers.every(({ found }) => found.events.length === 0);
+  const compact = params.get("value").replace(SEPARATORS, "");
   if (params.has("after")) return show(holder, html("p", { class: "note" }, "See the newest page."));
-  if (hasStrayMarks(params.get("value")) && answers.every(({ found }) => found.events.length === 0)) {
+  if (isEmpty && hasStrayMarks(params.get("value"))) {
     return show(holder, html("p", { class: "note" }, "No event was found under this very spelling, so check it first."));
   }
   show(holder,
     (params.has("since") || params.has("until")) && html("p", { class: "revisions" }, "This is only of the times in the form. ",
-      link("investigate", { ...Object.fromEntries(params), since: null, until: null }, "See how it stands now")),
-    answers.map(({ stream, asked, found }) => [
-      answers.length > 1 && html("h3", {}, `As ${titleOf({ stream, ...asked })}`),
-      found.rules.map((rule) => verdict(rule, asked)),
-    ]));
+      elsewhere({ since: null, until: null }, "See how it stands now")),
+    answers.toSorted((one, other) => isUnseen(one) - isUnseen(other)).map((answer) => {
+      const title = titleOf({ stream: answer.stream, ...answer.asked });
+      return isUnseen(answer) ? html("p", { class: "note unseen" }, `Not seen lately as ${title}.`) : [
+        answers.length > 1 && html("h3", {}, `As ${title}`),
+        answer.found.rules.map((rule) => verdict(rule, answer.asked, alerts.find((alert) => alert.rule === rule.name))),
+      ];
+    }),
+    isEmpty && html("p", { class: "links" },
+      (params.has("column") || params.has("rule")) && elsewhere({ stream: null, column: null, rule: null }, "Look under every rule's key"),
+      compact !== "" && compact !== params.get("value") && elsewhere({ value: compact }, `Look up “${compact}” instead`)));
 }
 
 function findings({ stream, asked, found }, streams, after) {
@@ -144,7 +167,8 @@ function drawing(events, columns) {
   ];
 }
 
-function verdict(rule, asked) {
+/** The alert is the key's last under this rule, if it has one. */
+function verdict(rule, asked, alert) {
   const why = rule.unheard.length > 0 ? `can't reach ${some(rule.unheard)}` : "not all of its window was read";
   return html("div", { class: "verdict" },
     html("p", { class: "row" },
@@ -152,6 +176,8 @@ function verdict(rule, asked) {
       span("", `${rule.complete ? "" : "so far "}${percent(rule.probability)} `, span(`pill ${rule.status}`, rule.status)),
       span("note whole", `${count(rule.event_count, "relevant event")} in the window to ${dateTime(rule.end)}`,
         !rule.complete && `; ${why}`)),
+    Boolean(alert) && rule.status !== "match" && html("p", { class: "revisions" }, "It was alerted for ",
+      link("alert", { offset: alert.offset }, `the window to ${dateTime(alert.end)}`), "."),
     totalBars(rule.totals, rule.complete),
     rule.status === "unknown" && asked.until === null && wholeVerdict(rule.name, asked.value));
 }

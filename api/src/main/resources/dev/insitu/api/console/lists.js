@@ -3,7 +3,7 @@
 import { address, callOnce, get, getStatus, isPassing, patiently, whileSeen } from "./api.js";
 import { button, go, html, link, show, span, table } from "./dom.js";
 import { amount, dateTime, some } from "./format.js";
-import { onSubmit } from "./forms.js";
+import { onSubmit, readForm } from "./forms.js";
 import { load, unload } from "./loading.js";
 import { announce } from "./notices.js";
 
@@ -50,7 +50,7 @@ export const listsPage = {
       await callOnce("PUT", pathOf(list.trim()), undefined, undefined, { "If-None-Match": "*" });
       go("lists", { list: list.trim() });
     }));
-    onSubmit(addForm, (given) => add(shown.get("list"), given));
+    onSubmit(addForm, () => add(shown.get("list")));
     onSubmit(fileForm, replace);
     onSubmit(findForm, ({ from }) => go("lists", { list: shown.get("list"), from: from.trim() }));
     whileSeen(REFRESH_MS, () => (main.hidden ? undefined : refresh()), showSilence);
@@ -76,17 +76,18 @@ function entryPath(list, entry) {
 
 const findEntry = (path) => get(path).catch((problem) => (problem.status === 404 ? null : Promise.reject(problem)));
 
-/** An entry's reason and expiry are replaced only once the user has seen them, at the version given. */
-function add(list, given, seenVersion) {
+/** Adds what the form holds now. An entry's reason and expiry are replaced only if the user has `seen` them. */
+function add(list, seen) {
+  const given = readForm(addForm);
   const entry = given.entry.trim();
   change(addForm, outcome, async () => {
     const path = entryPath(list, entry);
     const old = await patiently(() => findEntry(path));
-    if (old && (old.reason || old.expires_at) && old.version !== seenVersion) {
+    if (old && (old.reason || old.expires_at) && (seen?.entry !== entry || seen.version !== old.version)) {
       const terms = [old.reason && `for “${old.reason}”`, old.expires_at && `until ${dateTime(old.expires_at)}`].filter(Boolean);
       throw {
         detail: `${entry} is already on ${list}, ${terms.join(" and ")}`,
-        remedy: button("Replace its reason and expiry", () => add(list, given, old.version)),
+        remedy: button("Replace its reason and expiry", () => addForm.reportValidity() && add(list, { entry, version: old.version })),
       };
     }
     const body = JSON.stringify({ reason: given.reason, expires_in: given.life ? Number(given.life) : undefined });

@@ -963,7 +963,7 @@ components:
         key: {type: string}
         status: {enum: [open, fraud, false_alarm]}
         assignee: {type: [string, "null"]}
-        etag: {type: string, description: "It changes with the status, the assignee and the number of alerts."}
+        etag: {type: string, description: "It changes with each edit, comment, alert and revision."}
         opened_at: {type: integer}
         edited_at: {type: integer}
         alerts: {type: integer}

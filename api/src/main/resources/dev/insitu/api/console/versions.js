@@ -21,6 +21,9 @@ export const shadowOf = (name) => shadows.find((shadow) => shadow.name === name)
 
 export const allShadows = () => shadows;
 
+/** The version that was put last, unless it was refused. It may still be preparing. */
+export const newestOf = (rule) => rule.preparing ?? rule;
+
 /** The actions are `onShadows()`, `promote(shadow)`, `stop(shadow)`, `rollBack(version)` and `edit(text)`. */
 export function startVersions(main, given) {
   actions = given;
@@ -61,10 +64,10 @@ function showShadow(shadow, rule) {
 
 const describe = (shadow) => [
   html("ul", { class: "list" }, ruleRow(shadow, address("#search", { rule: shadow.name, shadow: true }))),
-  html("pre", {}, shadow.text),
+  html("pre", {}, newestOf(shadow).text),
   html("p", { class: "actions" },
     shadow.live_from !== null && button("Promote", () => actions.promote(shadow)),
-    button("Copy to the editor", () => actions.edit(shadow.text)),
+    button("Copy to the editor", () => actions.edit(newestOf(shadow).text)),
     button("Stop", () => actions.stop(shadow))),
 ];
 

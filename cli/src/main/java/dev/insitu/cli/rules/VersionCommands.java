@@ -38,13 +38,13 @@ final class VersionCommands {
     public Integer call() throws IOException, InterruptedException {
       Nodes coordinators = target.coordinators();
       List<String> headers = List.of(coordinators.headersOfNewChange());
-      JsonNode running =
+      JsonNode newest =
           first(
                   history(coordinators, name, Query.NONE.with("shadow", true)),
-                  it -> hasStatus(it, "live"))
+                  it -> hasStatus(it, "preparing") || hasStatus(it, "live"))
               .orElseThrow(
                   () -> new IllegalArgumentException(name + " has no shadow that is running"));
-      return putInForce(coordinators, output, name, "promote", running, headers);
+      return putInForce(coordinators, output, name, "promote", newest, headers);
     }
   }
 

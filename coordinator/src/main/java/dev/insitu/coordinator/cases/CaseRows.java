@@ -213,7 +213,9 @@ public final class CaseRows {
             && edit.getStatus() != CaseStatus.CASE_OPEN
             && command.hasExpectedAlerts()
             && (command.getExpectedAlerts() != alertCount(old)
-                || command.getExpectedRevisions() != old.getRevisions());
+                || command.getExpectedRevisions() != old.getRevisions()
+                || (command.hasExpectedEditedMs()
+                    && command.getExpectedEditedMs() != old.getEditedMs()));
     if (judgesUnseen
         || (command.hasExpectedVersion() && command.getExpectedVersion() != old.getVersion())) {
       return Optional.of(ChangeOutcome.CHANGE_OTHER_CASE_VERSION);

@@ -14,6 +14,7 @@ import dev.insitu.coordinator.gaps.GapHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -218,6 +219,10 @@ public final class CaseService implements CasesApi {
   private Command commandOf(EditCase edit, Caller by) {
     EditCase.Builder dated =
         edit.toBuilder().setEdit(dated(edit.getEdit())).setAudit(audit.recordOf(actOf(edit, by)));
+    if (!state.catalog().level().allows(FeatureLevel.V15)) {
+      // An older coordinator would apply the command without this test.
+      dated.clearExpectedEditedMs();
+    }
     return new Command.Envelope(CommandBody.newBuilder().setEditCase(dated).build());
   }
 
