@@ -12,7 +12,7 @@ import java.util.function.Function;
  */
 final class CheckpointCache {
   /** Room for the largest table that a rule may have, and for some small ones beside it. */
-  static final long MOST_CELLS = Cost.MOST_STATES + 4 * SlidingAggregation.MOST_COPIED_CELLS;
+  static final long MOST_CELLS = Distribution.MOST_CELLS + 4 * SlidingAggregation.MOST_COPIED_CELLS;
 
   /**
    * Something that can be accumulated over windows.

@@ -15,7 +15,7 @@ import java.util.function.ToLongFunction;
 /** What a rule costs for each event and each window, in the units of a {@link WorkBudget}. */
 public final class Cost {
   /** The most cells that the table of one window may have. */
-  public static final long MOST_STATES = 1 << 24;
+  public static final long MOST_STATES = Distribution.MOST_CELLS;
 
   /** The most rows that it may have. Each is an object, and every event visits it. */
   public static final long MOST_ROWS = 1 << 16;

@@ -13,6 +13,9 @@ import org.jspecify.annotations.Nullable;
  * the probability from that side with fewer cells. With a unit of 1 it is exact.
  */
 final class Distribution implements Accumulator<Distribution> {
+  /** A rule that would need more is refused. */
+  static final long MOST_CELLS = 1 << 24;
+
   /** So many events with the same amount are quicker to count first, and then add as one. */
   private static final int MANY_ALIKE = 16;
 
