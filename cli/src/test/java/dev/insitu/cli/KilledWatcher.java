@@ -93,22 +93,28 @@ final class KilledWatcher {
   }
 
   private Process start() throws IOException {
-    return new ProcessBuilder(
-            Path.of(System.getProperty("java.home"), "bin", "java").toString(),
-            "-Xmx64m",
-            "-XX:TieredStopAtLevel=1",
-            "-cp",
-            System.getProperty("java.class.path"),
-            Insitu.class.getName(),
-            "send",
-            "--dir=" + cluster.folder(),
-            "--site=s1",
-            "--stream=calls",
-            "--watch=" + in,
-            "--rejects=" + rejects)
+    return sender(cluster.folder(), "s1", "--watch=" + in, "--rejects=" + rejects).start();
+  }
+
+  /** A {@code send} to the stream calls, in a process of its own with a small heap. */
+  static ProcessBuilder sender(Path cluster, String site, String... arguments) {
+    List<String> command =
+        new ArrayList<>(
+            List.of(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "-Xmx64m",
+                "-XX:TieredStopAtLevel=1",
+                "-cp",
+                System.getProperty("java.class.path"),
+                Insitu.class.getName(),
+                "send",
+                "--dir=" + cluster,
+                "--site=" + site,
+                "--stream=calls"));
+    command.addAll(List.of(arguments));
+    return new ProcessBuilder(command)
         .redirectOutput(ProcessBuilder.Redirect.DISCARD)
-        .redirectError(ProcessBuilder.Redirect.INHERIT)
-        .start();
+        .redirectError(ProcessBuilder.Redirect.INHERIT);
   }
 
   /** Returns just after the site has saved a batch, so that the next is likely under way. */

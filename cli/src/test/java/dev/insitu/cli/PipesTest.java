@@ -75,7 +75,7 @@ class PipesTest {
   }
 
   @Test
-  void twoPipesThatShareAFloodAreBothSavedWholeAndEachOnlyOnce() throws Exception {
+  void pipesThatOverlapAreSavedOnce() throws Exception {
     try (ModelSite site = new ModelSite(folder)) {
       for (int own : List.of(100, 200, 100, 200)) {
         StringBuilder text = new StringBuilder("time,n\n");
@@ -86,7 +86,7 @@ class PipesTest {
         Files.delete(pipe);
       }
 
-      assertThat(site.numbers()).hasSize(2 * (50 + 30));
+      assertThat(site.numbers()).hasSize(2 * 50 + 30);
     }
   }
 

@@ -88,8 +88,6 @@ class SavedFilesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          country              | contry                      | 'contry' but no 'country'
-          is_online            | is_onlnie                   | 'is_onlnie' but no 'is_online'
           country,amount,tries | COUNTRY,amount,Country      | 'country' twice
           12.50                | "1,250"                     | may group thousands
           ,3,                  | ,1.000,                     | may group thousands
@@ -108,6 +106,16 @@ class SavedFilesTest {
 
     assertThat(run.exitCode()).isEqualTo(Failures.BAD_INPUT);
     assertThat(run.err()).contains(cause);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"country,contry", "is_online,is_onlnie"})
+  void aColumnThatOnlyLooksLikeAMissingOneIsLeftOutWithAWarning(String column, String other)
+      throws IOException {
+    Run run = run("reference", CLEAN.replaceFirst(column, other));
+
+    assertThat(run.exitCode()).isZero();
+    assertThat(run.err()).contains("warning", "'%s' but no '%s'".formatted(other, column));
   }
 
   @Test

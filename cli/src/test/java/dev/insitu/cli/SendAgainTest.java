@@ -3,7 +3,6 @@ package dev.insitu.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.rules.Value;
-import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,7 +16,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A file that is sent again saves only the rows that the site lacks, whatever has changed. */
 class SendAgainTest extends SendFixture {
@@ -30,7 +28,9 @@ class SendAgainTest extends SendFixture {
     Run again = site.send("--json", append("mended.csv", HEADER + rows(0, 6_000)));
 
     assertThat(site.numbers().stream().sorted().toList()).isEqualTo(upTo(6_000));
-    assertThat(again.json().get("saved")).hasToString("{\"s0\":6000}");
+    assertThat(again.json().get("saved")).hasToString("{\"s0\":1}");
+    assertThat(again.json().get("repeats").asInt()).isEqualTo(5_999);
+    assertThat(again.exitCode()).isZero();
   }
 
   @ParameterizedTest
@@ -58,13 +58,58 @@ class SendAgainTest extends SendFixture {
   }
 
   @Test
-  void anotherFileWithAnEqualRowIsSavedWhole() throws IOException {
-    Path file = append("a.csv", HEADER + rows(0, 3));
-    site.send(file);
-    site.send(Files.writeString(file, HEADER + rows(2, 5)));
-    site.send(append("b.csv", HEADER + rows(5, 6) + rows(0, 1)));
+  void equalRowsOfOneFileAreSeparateEventsAndThoseOfAnotherAreRepeats() throws IOException {
+    site.send(append("a.csv", HEADER + rows(0, 3) + rows(2, 3)));
+    Run again = site.send(append("b.csv", HEADER + rows(2, 3).repeat(3) + rows(0, 1) + rows(3, 4)));
 
-    assertThat(site.numbers()).containsExactly(0, 1, 2, 2, 3, 4, 5, 0);
+    assertThat(site.numbers()).containsExactly(0, 1, 2, 2, 2, 3);
+    assertThat(again.out()).containsPattern("SAVED +REPEATS\\s+s0 +2 +3");
+  }
+
+  @Test
+  void aRowIsKnownInAnyFormButNotWithItsValuesSwapped() throws IOException {
+    site.send(append("a.csv", "time,n,Left Out,note\n%d,0,x,y\n".formatted(site.nowMs)));
+    site.send(append("b.csv", "note;left_out;n;time\r\n\"y\";x;0;%d\r\n".formatted(site.nowMs)));
+    site.send(
+        append(
+            "c", "{\"n\":0,\"note\":\"y\",\"left_out\":\"x\",\"time\":%d}".formatted(site.nowMs)));
+    assertThat(site.numbers()).containsExactly(0);
+
+    site.send(append("d.csv", "time,n,note,Left Out\n%d,0,x,y\n".formatted(site.nowMs)));
+    assertThat(site.numbers()).containsExactly(0, 0);
+  }
+
+  @Test
+  void anOptionThatNamesANewColumnChangesNoRow() throws IOException {
+    Path named = append("a.csv", "time,n,where\n%d,0,x\n".formatted(site.nowMs));
+    Path bare = append("b.csv", "%d,1,x\n".formatted(site.nowMs));
+    site.send(named);
+    site.send("--columns", "time,n,", bare);
+    site.addColumn("cell");
+
+    assertThat(site.send("--rename", "where=cell", named).exitCode()).isZero();
+    assertThat(site.send("--columns", "time,n,cell", bare).exitCode()).isZero();
+    assertThat(site.numbers()).isEqualTo(upTo(2));
+  }
+
+  @Test
+  void aRowThatIsTooOldByNowIsStillARepeat() throws IOException {
+    Path file = append("a.csv", HEADER + rows(0, 2));
+    site.nowMs += 3_000_000;
+    site.send(file);
+    site.nowMs += 3_000_000;
+
+    assertThat(site.send("--json", file).json().get("repeats").asInt()).isEqualTo(2);
+  }
+
+  @Test
+  void aRowThatIsTooOldIsSetAsideOnceHoweverOftenItIsSent() throws IOException {
+    Path file = append("a.csv", HEADER + "5,,9\n" + rows(0, 1));
+    site.send("--rejects", rejects, file);
+    site.nowMs++;
+    site.send("--rejects", rejects, file);
+
+    assertThat(rejected("a.csv")).hasSize(1);
   }
 
   @Test
@@ -73,16 +118,6 @@ class SendAgainTest extends SendFixture {
       site.send(Files.writeString(in.resolve(id), "id," + HEADER + id + "," + rows(0, 1)));
     }
     assertThat(site.numbers()).containsExactly(0, 0, 0);
-  }
-
-  @Test
-  void aRowThatWasSentUnfinishedIsSetAsideOnceWhenItHasGrown() throws IOException {
-    site.send(append("a.csv", HEADER + rows(0, 3).strip()));
-    site.send("--rejects", rejects, append("a.csv", "7\n" + rows(3, 4)));
-    site.send("--rejects", rejects, append("a.csv", rows(4, 5)));
-
-    assertThat(site.numbers()).isEqualTo(upTo(5));
-    assertThat(rejected("a.csv")).singleElement().asString().contains("had finished", ",,27");
   }
 
   @Test
@@ -157,18 +192,6 @@ class SendAgainTest extends SendFixture {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"a.csv", "a.csv.1"})
-  void aLastRowThatHasGrownIsKnownUnderAnyNameAndInAnyLine(String name) throws IOException {
-    site.send(append("a.csv", HEADER + rows(0, 4).strip()));
-    Run again =
-        site.send(
-            Files.writeString(in.resolve(name), HEADER + rows(0, 1) + rows(2, 3) + rows(30, 32)));
-
-    assertThat(site.numbers()).containsExactly(0, 1, 2, 3, 31);
-    assertThat(again.err()).contains("before its writer had finished it");
-  }
-
-  @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void equalRowsWithoutTimesDoNotMakeTwoFilesOne(boolean comeFirst) throws IOException {
     String untimed = rows(100, 112).replace(Long.toString(site.nowMs), "");
@@ -180,19 +203,6 @@ class SendAgainTest extends SendFixture {
     assertThat(site.numbers()).hasSize(2 * (20 + 12));
   }
 
-  @Test
-  void oldRowsThatLieThinlyAmongNewOnesAreNotSavedAgain() throws IOException {
-    Path file = append("a.csv", HEADER + rows(0, 6));
-    site.send(file);
-    StringBuilder text = new StringBuilder(HEADER);
-    for (int old = 0; old < 6; old++) {
-      text.append(rows(6 + 3_000 * old, 6 + 3_000 * (old + 1))).append(rows(old, old + 1));
-    }
-    site.send(Files.writeString(file, text));
-
-    assertThat(site.numbers()).isEqualTo(upTo(18_006));
-  }
-
   @ParameterizedTest
   @CsvSource({"20,1,false", "12000,1,false", "5,0,true", "12000,1,true"})
   void aFileWithAnotherNameAndAnotherFirstRowIsSavedOnce(int rows, int removed, boolean shuffled)
@@ -202,27 +212,10 @@ class SendAgainTest extends SendFixture {
     if (shuffled) {
       Collections.shuffle(lines, new Random(1));
     }
-    Run again = site.send(append("b.csv", HEADER + String.join("\n", lines)));
+    Run again = site.send("--json", append("b.csv", HEADER + String.join("\n", lines)));
 
-    assertThat(again.err())
-        .contains("may be a repeat", "%,d rows were left out".formatted(rows - removed));
+    assertThat(again.json().get("repeats").asInt()).isEqualTo(rows - removed);
     assertThat(site.numbers().stream().sorted().toList()).isEqualTo(upTo(rows + 5));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 97})
-  void shortPiecesOfALongFileAreNotSavedAgain(int stride) throws IOException {
-    site.send(append("all.csv", HEADER + rows(0, 12_000)));
-    for (int first = 1; first < 10_000; first += 1_234) {
-      StringBuilder piece = new StringBuilder(HEADER);
-      for (int n = first; n < first + 10 * stride; n += stride) {
-        piece.append(rows(n, n + 1));
-      }
-      assertThat(site.send(append(first + ".csv", piece.toString())).err())
-          .contains("10 rows were left out");
-    }
-
-    assertThat(site.numbers()).isEqualTo(upTo(12_000));
   }
 
   @ParameterizedTest
@@ -239,16 +232,6 @@ class SendAgainTest extends SendFixture {
   }
 
   @Test
-  void aPathDoesNotTakeOnRowsThatWereOnlyInOneBatchWithItsOwn() throws IOException {
-    site.send(append("a.csv", HEADER + rows(100, 200) + rows(0, 20)));
-    Path scratch = append("t.csv", HEADER + rows(100, 105));
-    site.send(scratch);
-    site.send(Files.writeString(scratch, HEADER + rows(200, 300) + rows(0, 20)));
-
-    assertThat(site.numbers()).hasSize(2 * 120);
-  }
-
-  @Test
   void aLaterExportIsSentAgainAfterItHasStopped() throws IOException {
     site.send(append("a.csv", HEADER + rows(0, 11_000)));
     Path later = append("b.csv", HEADER + rows(10, 5_100) + "x,,5100\n");
@@ -258,116 +241,32 @@ class SendAgainTest extends SendFixture {
     assertThat(site.numbers()).isEqualTo(upTo(11_005));
   }
 
-  @Test
-  void aFileThatWasRenamedIsKnownWholeByItsNewPath() throws IOException {
-    site.send(append("a.csv", HEADER + rows(0, 50)));
-    Path renamed = append("a.csv.1", HEADER + rows(0, 300));
-    site.send(renamed);
-    Run again = site.send("--json", Files.writeString(renamed, HEADER + rows(1, 300)));
-
-    assertThat(site.numbers()).isEqualTo(upTo(300));
-    assertThat(again.json().get("saved")).hasToString("{\"s0\":299}");
-  }
-
-  @Test
-  void rowsArePossibleRepeatsInEveryRunOfTheLaterFileAndInNoneOfTheFirst() throws IOException {
-    Path first = append("a.csv", HEADER + rows(0, 50));
-    Path later = append("b.csv", HEADER + rows(1, 52));
-    for (int run = 0; run < 3; run++) {
-      assertThat(site.send(append("a.csv", rows(100 + run, 101 + run))).err()).isEmpty();
-      assertThat(site.send(later).err()).contains("may be a repeat");
-    }
-
-    assertThat(site.send(first).err()).isEmpty();
-    assertThat(site.numbers()).hasSize(55).doesNotHaveDuplicates();
-  }
-
-  @Test
-  void twoFilesThatShareManyRowsByChanceAreBothSavedWhole() throws IOException {
-    Random random = new Random(1);
-    int all = 0;
-    for (String name : List.of("a.csv", "b.csv")) {
-      List<String> lines = rows(0, 400).lines().filter(line -> random.nextInt(3) == 0).toList();
-      site.send(append(name, HEADER + rows(1_000 + all, 1_001 + all) + String.join("\n", lines)));
-      all += 1 + lines.size();
-    }
-
-    assertThat(site.numbers()).hasSize(all);
-  }
-
   @ParameterizedTest
-  @CsvSource({"30,1", "10,300", "6000,1"})
-  void twoFilesThatShareAFloodAreBothSavedWhole(int floodRows, int repeats) throws IOException {
-    String flood = rows(0, floodRows).repeat(repeats);
-    int own = Math.max(20, floodRows / 5);
-    for (int first : List.of(10_000, 20_000)) {
-      site.send(append(first + ".csv", HEADER + rows(first, first + own) + flood));
+  @ValueSource(booleans = {true, false})
+  void onlyRowsOfTheSameSourceAreRepeats(boolean takesIds) throws IOException {
+    site.takesIds = takesIds;
+    Path file = append("a.csv", HEADER + rows(0, 2));
+    for (String source : List.of("", "one", "two", "one", "")) {
+      site.send("--source", source, file);
     }
 
-    assertThat(site.numbers()).hasSize(2 * (own + floodRows * repeats));
+    assertThat(site.numbers()).containsExactly(0, 1, 0, 1, 0, 1);
   }
 
   @Test
-  void rowsWithoutTimesAreKnownBeyondTheLastBatchThatHasTimes() throws IOException {
-    Path file = append("a.csv", HEADER + rows(0, 5_000) + ",,5000\n");
-    site.send(file);
-    site.send(file);
+  void rowsWithoutTimesAndRowsThatAreMovedAreNewInEachRun() throws IOException {
+    Path mixed = append("a.csv", HEADER + rows(0, 1) + ",,1\n");
+    site.send(mixed, mixed);
+    site.send("--end-now", append("b.csv", HEADER + rows(0, 1)), in.resolve("b.csv"));
 
-    assertThat(site.numbers()).isEqualTo(upTo(5_001));
+    assertThat(site.numbers()).containsExactly(0, 1, 1, 0, 0);
   }
 
   @Test
-  @ExpectedToFail(value = "a single row may be equal by chance", withExceptions = KnownBug.class)
-  void aFileWithAnotherNameThatHasOnlyOneOldRowIsSavedOnce() throws IOException {
+  void overlappingFilesThatAreJoinedWithTheirHeadersAreSavedOnce() throws IOException {
     site.send(append("a.csv", HEADER + rows(0, 20)));
-    site.send(append("b.csv", HEADER + rows(19, 21)));
+    site.send(append("all.csv", HEADER + rows(0, 30) + HEADER + rows(10, 60)));
 
-    assertThat(site.numbers()).containsAll(upTo(21));
-    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
-  }
-
-  @Test
-  @ExpectedToFail(value = "they look like two versions of one", withExceptions = KnownBug.class)
-  void twoFilesWithOneFirstRowAreBothSavedWhole() throws IOException {
-    site.send(append("a.csv", HEADER + rows(0, 30)));
-    site.send(append("b.csv", HEADER + rows(0, 10) + rows(30, 50)));
-
-    assertThat(site.numbers()).containsAll(upTo(50));
-    KnownBug.breaks(() -> assertThat(site.numbers()).hasSize(60));
-  }
-
-  @Test
-  @ExpectedToFail(value = "they look like two versions of one", withExceptions = KnownBug.class)
-  void twoFilesWithOnePathThatShareAFloodAreBothSavedWhole() throws IOException {
-    Path file = append("a.csv", HEADER + rows(0, 30));
-    site.send(file);
-    site.send(Files.writeString(file, HEADER + rows(30, 50) + rows(20, 30)));
-
-    assertThat(site.numbers()).containsAll(upTo(50));
-    KnownBug.breaks(() -> assertThat(site.numbers()).hasSize(60));
-  }
-
-  @Test
-  @ExpectedToFail(value = "a path's files share one record", withExceptions = KnownBug.class)
-  void aGrownFileKeepsTheRowsThatItSharesWithAnEarlierFileOfItsPath() throws IOException {
-    Path file = append("a.csv", HEADER + rows(0, 30));
-    site.send(file);
-    site.send(Files.writeString(file, HEADER + rows(30, 50)));
-    site.send(append("a.csv", rows(27, 30)));
-
-    assertThat(site.numbers()).containsAll(upTo(50));
-    KnownBug.breaks(() -> assertThat(site.numbers()).hasSize(53));
-  }
-
-  @Test
-  @ExpectedToFail(value = "each is too small a part of it", withExceptions = KnownBug.class)
-  void filesThatWereSentAreNotSavedAgainWhenTheyAreJoined() throws IOException {
-    for (int first = 0; first < 60; first += 20) {
-      site.send(append(first + ".csv", HEADER + rows(first, first + 20)));
-    }
-    site.send(append("all.csv", HEADER + rows(0, 60)));
-
-    assertThat(site.numbers()).containsAll(upTo(60));
-    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
+    assertThat(site.numbers()).isEqualTo(upTo(60));
   }
 }

@@ -2,7 +2,6 @@ package dev.insitu.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.testing.KnownBug;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,7 +12,6 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Neither {@code send} nor {@code --watch} saves a row that the other has saved, or drops one. */
 class SendAndWatchTest extends SendFixture {
@@ -34,7 +32,7 @@ class SendAndWatchTest extends SendFixture {
     assertSaved(3);
     stopWatching();
     Run byHand = site.send("--json", append("a.csv", rows(3, 6)));
-    assertThat(byHand.json().get("saved")).hasToString("{\"s0\":6}");
+    assertThat(byHand.json().get("saved")).hasToString("{\"s0\":3}");
     append("a.csv", rows(6, 9));
     watch(NEVER_SECONDS);
     assertSaved(9);
@@ -106,7 +104,6 @@ class SendAndWatchTest extends SendFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "only a whole batch is repeated", withExceptions = KnownBug.class)
   void aKilledSendersBatchArrivesAfterTheFollowerHasSentAPartOfIt() throws Exception {
     killWhileHeldUp(Files.writeString(folder.resolve("longer.csv"), HEADER + rows(0, 5)));
     append("a.csv", HEADER + rows(0, 3));
@@ -115,7 +112,7 @@ class SendAndWatchTest extends SendFixture {
     site.releaseBatches();
 
     assertThat(site.numbers()).containsAll(upTo(3));
-    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
+    assertThat(site.numbers()).doesNotHaveDuplicates();
   }
 
   private void killWhileHeldUp(Path file) throws Exception {
@@ -142,7 +139,6 @@ class SendAndWatchTest extends SendFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "a pipe takes no turns", withExceptions = KnownBug.class)
   void aCopyIsPipedWhileItsFollowerCatchesUp() throws Exception {
     Path pipe = folder.resolve("pipe");
     assertThat(new ProcessBuilder("mkfifo", pipe.toString()).start().waitFor()).isZero();
@@ -155,11 +151,11 @@ class SendAndWatchTest extends SendFixture {
     }
 
     assertThat(byHand.get().exitCode()).isZero();
-    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
+    assertThat(site.numbers()).doesNotHaveDuplicates();
   }
 
   @Test
-  void aFileThatItsFollowerRefusesIsKnownByItsPath() throws Exception {
+  void aFollowedFileThatHasLostItsFirstRowIsSentByHand() throws Exception {
     Path file = append("a.csv", HEADER + rows(0, 20));
     watch(NEVER_SECONDS);
     assertSaved(20);
@@ -190,7 +186,7 @@ class SendAndWatchTest extends SendFixture {
     assertSaved(3);
     stopWatching();
 
-    assertThat(said).contains("a.csv, to line 4: 0 saved");
+    assertThat(said).contains("a.csv, to line 4: 0 saved, 3 repeats");
   }
 
   @ParameterizedTest
@@ -215,14 +211,6 @@ class SendAndWatchTest extends SendFixture {
   }
 
   @Test
-  void rowsWithoutTimesAreKnownAmongThoseWithTimes() throws Exception {
-    site.send(append("a.csv", HEADER + ",,0\n" + rows(1, 3) + ",,3\n"));
-    watch(NEVER_SECONDS);
-
-    assertSaved(4);
-  }
-
-  @Test
   void aRowThatWasSentByHandStandsForOneRowThroughRestartsAndOtherSendings() throws Exception {
     Path file = append("a.csv", HEADER + rows(0, 3));
     site.send(file);
@@ -235,26 +223,5 @@ class SendAndWatchTest extends SendFixture {
     awaitRound();
 
     assertThat(site.numbers()).filteredOn(n -> n >= 0).containsExactly(0, 1, 2, 2, 3);
-  }
-
-  @Test
-  void aRowThatWasSentByHandBeforeItWasFinishedIsSetAside() throws Exception {
-    site.send(append("a.csv", HEADER + rows(0, 2).strip()));
-    append("a.csv", "0\n");
-    watch(NEVER_SECONDS);
-
-    assertSaved(2);
-    assertThat(rejected("a.csv")).singleElement().asString().contains("had finished", ",,10");
-  }
-
-  @Test
-  void aRowThatWasFollowedBeforeItWasFinishedIsLeftOut() throws Exception {
-    append("a.csv", HEADER + rows(0, 2).strip());
-    watch(1);
-    assertSaved(2);
-    stopWatching();
-
-    assertThat(site.send(append("a.csv", "0\n")).err()).contains("had finished");
-    assertThat(site.numbers()).doesNotContain(10);
   }
 }

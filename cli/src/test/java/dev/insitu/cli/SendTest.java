@@ -142,9 +142,9 @@ class SendTest extends SendFixture {
     Files.writeString(file, HEADER + rows(3_006, 3_020));
     assertSaved(3_020);
     watch(NEVER_SECONDS);
-    Files.writeString(file, HEADER + rows(3_006, 3_020).replace("3010", "77"));
-    assertSaved(3_020);
-    assertThat(rejects.resolve("a.csv.refused.txt")).content().contains("has changed");
+    Files.writeString(file, HEADER + rows(3_006, 3_020).replace(",3010", ",7777"));
+    awaitRound();
+    assertThat(site.numbers()).filteredOn(n -> n >= 0).hasSize(3_021).endsWith(7777);
   }
 
   @Test

@@ -7,7 +7,6 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import dev.insitu.host.Folders;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Value;
-import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.URI;
@@ -24,7 +23,6 @@ import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What writers and operators do to a followed file neither doubles, drops nor changes a row. */
 class WatchTest extends SendFixture {
@@ -39,49 +37,58 @@ class WatchTest extends SendFixture {
     append("settles-later.csv", HEADER + rows(40, 41).strip());
 
     assertSaved(41);
-    assertThat(rejects.toFile().list()).containsExactly(".insitu-watch");
+    assertThat(Files.exists(rejects.resolve("a.csv.1.refused.txt"))).isEqualTo(missingBytes > 0);
+    assertThat(rejects.resolve("a.csv.1.rejects.ndjson")).doesNotExist();
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {",,x\n", ",,7\n"})
-  void aChangedFileStaysRefusedUnderAnotherName(String changed) throws Exception {
+  @ValueSource(ints = {0, 7})
+  void aRowThatIsMendedIsSavedAndNoOtherAgain(int bad) throws Exception {
     watch(NEVER_SECONDS);
-    String text = HEADER + site.nowMs + ",,x\n" + rows(0, 20);
-    export(text);
-    assertSaved(20);
-    export(text.replace(changed, ",,77\n"));
+    export(HEADER + rows(0, bad) + site.nowMs + ",,x\n" + rows(bad + 1, 20));
+    awaitRound();
+    export(HEADER + rows(0, 20));
     assertSaved(20);
     Files.move(in.resolve("a.csv"), in.resolve("a.csv.1"));
 
     assertSaved(20);
-    assertThat(rejects.resolve("a.csv.1.refused.txt"))
-        .content()
-        .contains("has changed", "in a.csv");
+    assertThat(rejected("a.csv")).hasSize(1);
   }
 
   @Test
-  void aFileWhoseFirstRowWasRemovedIsRefused() throws Exception {
+  void anExportThatMovesOnOrChangesItsFormIsSavedOnce() throws Exception {
     watch(NEVER_SECONDS);
     export(HEADER + rows(0, 20));
     assertSaved(20);
-    export(HEADER + rows(1, 20));
-    assertSaved(20);
-    assertThat(rejects.resolve("a.csv.refused.txt")).content().contains("has changed");
-
-    Files.move(in.resolve("a.csv"), in.resolve("a.csv.1"));
-    watch(NEVER_SECONDS);
-    assertSaved(20);
+    export(HEADER + rows(1, 21));
+    assertSaved(21);
+    export((HEADER + rows(1, 22)).replace(',', ';'));
+    assertSaved(22);
   }
 
   @Test
-  void anExportWithItsRowsInAnotherFormIsRefused() throws Exception {
+  void equalRowsAreCountedAcrossARestart() throws Exception {
+    append("a.csv", HEADER + rows(0, 2));
     watch(NEVER_SECONDS);
-    export(HEADER + rows(0, 5));
+    assertSaved(2);
+    stopWatching();
+    append("a.csv", rows(0, 1));
+    watch(NEVER_SECONDS);
+    awaitRound();
+
+    assertThat(site.numbers()).filteredOn(n -> n >= 0).containsExactly(0, 1, 0);
+  }
+
+  @Test
+  void anOldFileThatIsCompressedIsNotSetAside() throws Exception {
+    Path file = append("a.csv", HEADER + rows(0, 5));
+    watch(NEVER_SECONDS);
     assertSaved(5);
-    export((HEADER + rows(0, 5)).replace("\n", ",cell\n").replace(',', ';'));
+    site.nowMs += 3 * Time.LATEST_MS;
+    append("a.csv.gz", gzip(Files.readString(file)));
 
     assertSaved(5);
-    assertThat(rejects.resolve("a.csv.refused.txt")).content().contains("has changed");
+    assertThat(rejects.toFile().list()).containsExactly(".insitu-watch");
   }
 
   @Test
@@ -122,7 +129,7 @@ class WatchTest extends SendFixture {
     awaitRound();
     append("settles-later.csv", HEADER + rows(9, 10).strip());
     assertSaved(10);
-    assertThat(rejects.toFile().list()).containsExactly(".insitu-watch");
+    assertThat(rejects.toFile().list()).containsOnly(".insitu-watch", "copy.refused.txt");
   }
 
   @Test
@@ -261,7 +268,6 @@ class WatchTest extends SendFixture {
   }
 
   @Test
-  @ExpectedToFail(value = "it can't be told from a copy", withExceptions = KnownBug.class)
   void aNewFileWithoutTimesThatHasAnothersLinesIsSaved() throws Exception {
     watch(NEVER_SECONDS);
     String text = HEADER + rows(0, 12).replace(Long.toString(site.nowMs), "");
@@ -270,24 +276,37 @@ class WatchTest extends SendFixture {
     append("b.csv", text);
     awaitRound();
 
-    KnownBug.breaks(() -> assertThat(site.numbers()).filteredOn(n -> n == 0).hasSize(2));
+    assertThat(site.numbers()).filteredOn(n -> n == 0).hasSize(2);
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"n\n0\n", "n\n0\n1\n"})
-  void aNewFileThatBeginsWithAnothersFewRowsWithoutTimesIsRefused(String text) throws Exception {
-    Files.setLastModifiedTime(append("a.csv", "n\n0\n"), FileTime.fromMillis(1_000));
+  @ValueSource(strings = {"0\n1\n", "0\n"})
+  void aFileWithoutTimesWhoseReadPartChangesIsRefusedUnderAnyName(String changed) throws Exception {
+    Path file = append("a.csv", "n\n0\n2\n1\n");
+    watch(1);
+    assertSaved(3);
+    stopWatching();
+    Files.move(Files.writeString(file, "n\n" + changed), in.resolve("b.csv"));
+    watch(1);
+
+    TestCluster.await(() -> Files.exists(rejects.resolve("b.csv.refused.txt")));
+    assertThat(rejects.resolve("b.csv.refused.txt")).content().contains("has changed");
+    assertSaved(3);
+  }
+
+  @Test
+  void aFileWithoutTimesThatIsTruncatedAndBeginsOtherwiseIsNew() throws Exception {
+    Path file = append("a.csv", "n\n0\n");
     watch(NEVER_SECONDS);
     assertSaved(1);
-    append("b.csv", text);
-
-    assertSaved(1);
-    assertThat(rejects.resolve("b.csv.refused.txt")).content().contains("a.csv", "have no times");
+    Files.writeString(file, "n\n1\n");
+    assertSaved(2);
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"date", "inode", "unfinished"})
-  void soItIsWhateverElseItHasOfTheOther(String likeness) throws Exception {
+  void aFileWithoutTimesInAnotherPlaceIsNewWhateverElseItHasOfTheOther(String likeness)
+      throws Exception {
     if (likeness.equals("inode")) {
       assumeTimesOfCreation();
     }
@@ -313,8 +332,8 @@ class WatchTest extends SendFixture {
     }
     watch(NEVER_SECONDS);
 
-    assertSaved(1);
-    assertThat(rejects.resolve("b.csv.refused.txt")).content().contains("a.csv", "have no times");
+    awaitRound();
+    assertThat(site.numbers()).filteredOn(n -> n >= 0).containsExactly(0, 0, 2);
   }
 
   private static Object keyOf(Path file) throws IOException {
@@ -330,33 +349,16 @@ class WatchTest extends SendFixture {
 
   @ParameterizedTest
   @ValueSource(ints = {200, 150})
-  void anExportThatHasAnEarlierOneBelowItsNewRowsIsRefused(int keptRows) throws Exception {
+  void anExportThatHasAnEarlierOneBelowItsNewRowsIsSavedOnce(int keptRows) throws Exception {
     append("a.csv", HEADER + rows(0, 200));
     watch(NEVER_SECONDS);
     assertSaved(200);
     Files.move(append("b.tmp", HEADER + rows(200, 210) + rows(0, keptRows)), in.resolve("b.csv"));
 
-    TestCluster.await(() -> Files.exists(rejects.resolve("b.csv.refused.txt")));
-    assertSaved(200);
-    assertThat(rejects.resolve("b.csv.refused.txt")).content().contains("already, in a.csv");
-  }
-
-  @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aFileThatSharesAFloodWithAnotherIsSavedWhole(boolean isOneRow) throws Exception {
-    String flood = isOneRow ? rows(0, 1).repeat(200) : rows(0, 200);
-    append("a.csv", HEADER + flood + (isOneRow ? "" : rows(200, 201)));
-    watch(NEVER_SECONDS);
-    awaitRound();
-    Files.move(
-        append("b.tmp", HEADER + rows(201, 202) + flood + rows(202, 203)), in.resolve("b.csv"));
-    TestCluster.await(() -> site.numbers().contains(202));
-
-    assertThat(site.numbers()).filteredOn(n -> n >= 0 && n < 200).hasSize(400);
+    assertSaved(210);
   }
 
   @Test
-  @ExpectedToFail(value = "only first rows are looked up", withExceptions = KnownBug.class)
   void anExportThatBeginsWithinAnEarlierOneIsNotSavedAgain() throws Exception {
     append("a.csv", HEADER + rows(0, 200));
     watch(NEVER_SECONDS);
@@ -364,30 +366,25 @@ class WatchTest extends SendFixture {
     append("b.csv", HEADER + rows(10, 210));
     TestCluster.await(() -> site.numbers().contains(209));
 
-    KnownBug.breaks(() -> assertThat(site.numbers()).doesNotHaveDuplicates());
+    assertThat(site.numbers()).doesNotHaveDuplicates();
   }
 
   @Test
   void aFileWithoutTimesIsReadOnAfterItIsRenamed() throws Exception {
     Path file = append("a.csv", "n\n0\n");
-    Object born = Files.getAttribute(file, "creationTime");
     watch(NEVER_SECONDS);
     assertSaved(1);
     stopWatching();
     Files.move(append("a.csv", "1\n"), file.resolveSibling("a.csv.1"));
     watch(NEVER_SECONDS);
 
-    // Where Java knows no time of creation, it gives that of the last change.
-    boolean isKnown = born.equals(Files.getAttribute(in.resolve("a.csv.1"), "creationTime"));
-    assertSaved(isKnown ? 2 : 1);
-    assertThat(Files.exists(rejects.resolve("a.csv.1.refused.txt"))).isNotEqualTo(isKnown);
+    assertSaved(2);
   }
 
   @Test
-  @ExpectedToFail(value = "its site may have forgotten the key", withExceptions = KnownBug.class)
-  void aParcelThatGotNoAnswerForAnHourIsKnownToBeSaved() throws Exception {
+  void aRowWithATimeWhoseParcelGotNoAnswerForAnHourIsStillARepeat() throws Exception {
     site.losesAnswers = true;
-    append("a.csv", "n\n0\n");
+    append("a.csv", HEADER + rows(0, 1));
     watch(NEVER_SECONDS);
     TestCluster.await(() -> site.numbers().contains(0));
     stopWatching();
@@ -397,7 +394,7 @@ class WatchTest extends SendFixture {
     watch(NEVER_SECONDS);
 
     assertSaved(1);
-    KnownBug.breaks(() -> assertThat(rejects.resolve("a.csv.rejects.ndjson")).doesNotExist());
+    assertThat(rejects.resolve("a.csv.rejects.ndjson")).doesNotExist();
   }
 
   private void export(String text) throws IOException {

@@ -290,6 +290,7 @@ public final class KafkaSource implements Connector {
                         "the cluster has no stream %s yet for the topic %s"
                             .formatted(source.stream(), source.topic())));
     return new Intake(site.site(), stream, site.clusterMs(site.monotonicMs()), 0)
+        .renaming(source.rename())
         .accepting(site.acceptedTimes(site.monotonicMs()));
   }
 

@@ -7,6 +7,7 @@ import dev.insitu.ingest.Intake;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import java.time.Instant;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -116,14 +117,14 @@ class PartitionBatchTest {
   }
 
   @Test
-  void anExtraFieldIsLeftOutUnlessItMayBeAMisspeltColumn() {
+  void anExtraFieldIsLeftOutUnlessItIsAColumnInAnotherSpelling() {
     Schema stream = Script.parseStream("CREATE STREAM s (n INT, country TEXT NULL)");
     PartitionBatch batch =
         PartitionBatch.of(
             List.of(
                 record(0, NOW_MS, "{\n  \"meta\": {\"n\": [1]},\n  \"n\": 1\n}"),
-                record(1, NOW_MS, "{\"n\":1,\"county\":\"a\",\"country\":null}"),
-                record(2, NOW_MS, "{\"n\":1,\"contry\":\"HR\"}"),
+                record(1, NOW_MS, "{\"n\":1,\"county\":\"a\"}"),
+                record(2, NOW_MS, "{\"n\":1,\"Country\":\"HR\"}"),
                 record(3, NOW_MS, "{\"n\":1,\"timestamp\":5}")),
             new Intake("s0", stream, NOW_MS, 0));
 
@@ -132,8 +133,39 @@ class PartitionBatchTest {
     assertThat(batch.deadLetters())
         .extracting(PartitionBatch.DeadLetter::reason)
         .satisfiesExactly(
-            reason -> assertThat(reason).contains("unknown column 'contry'"),
-            reason -> assertThat(reason).contains("unknown column 'timestamp'"));
+            reason -> assertThat(reason).contains("unknown column 'Country'"),
+            reason -> assertThat(reason).contains("'timestamp' but no 'time'"));
+  }
+
+  @Test
+  void aTimeInAFieldOfAnotherNameIsNotTakenForTheRecordsOwn() {
+    long nowMs = 1_800_000_000_000L;
+    long earlierMs = nowMs - 1_800_000;
+    Intake intake = new Intake("s0", Script.parseStream("CREATE STREAM s (n INT)"), nowMs, 0);
+    for (Object time :
+        List.of(earlierMs, earlierMs / 1000, "\"" + Instant.ofEpochMilli(earlierMs) + "\"")) {
+      var records = List.of(record(0, nowMs, "{\"n\":1,\"begun\":" + time + "}"));
+
+      assertThat(PartitionBatch.of(records, intake).deadLetters())
+          .singleElement()
+          .satisfies(it -> assertThat(it.reason()).contains("'begun' but no 'time'", "rename"));
+      assertThat(PartitionBatch.of(records, intake.renaming(Map.of("begun", "time"))).events())
+          .extracting(Event::time)
+          .containsExactly(earlierMs);
+      assertThat(PartitionBatch.of(records, intake.renaming(Map.of("begun", ""))).events())
+          .extracting(Event::time)
+          .containsExactly(nowMs);
+    }
+  }
+
+  @Test
+  void aFieldThatIsNoTimeOrAgreesWithTheRecordsIsLeftOut() {
+    long nowMs = 1_800_000_000_000L;
+    Intake intake = new Intake("s0", Script.parseStream("CREATE STREAM s (n INT)"), nowMs, 0);
+    String fields = "{\"m\":1,\"begun\":%d,\"account\":1712345678,\"birth_date\":\"1990-01-04\"}";
+    var records = List.of(record(0, nowMs, fields.formatted(nowMs - 5_000)));
+
+    assertThat(PartitionBatch.of(records, intake.renaming(Map.of("m", "n"))).events()).hasSize(1);
   }
 
   @Test

@@ -2,7 +2,6 @@ package dev.insitu.connectors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,7 +10,6 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.common.header.internals.RecordHeaders;
 import org.apache.kafka.common.record.TimestampType;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class TrailSearchTest {
   private static final long NOW_MS = 1_800_000_100_000L;
@@ -138,15 +136,6 @@ class TrailSearchTest {
     assertThat(first.subList(2, 4))
         .map(record -> search.trailThere().doubts(record, NOW_MS))
         .containsExactly(true, false);
-  }
-
-  @Test
-  @ExpectedToFail(value = "equal values may be other events", withExceptions = KnownBug.class)
-  void aMirrorThatStampsItsRecordsAnewIsKnown() {
-    TrailSearch search = new TrailSearch(trailOf(List.of(new Written(0, NOW_MS)), new Random(0)));
-    recordsOf(List.of(new Written(0, NOW_MS + 5))).forEach(search::visit);
-
-    KnownBug.breaks(() -> assertThat(search.hasFoundAny()).isTrue());
   }
 
   private static ReadTrail trailOf(List<Written> read, Random random) {

@@ -2,26 +2,25 @@ package dev.insitu.ingest;
 
 import java.util.Set;
 
-/**
- * Tells a misspelt column from one that the stream does not have. If the first were left out, its
- * column would get a default in every event, and no error would show it.
- */
+/** Compares the names that files and records give their columns with those of a stream. */
 public final class ColumnNames {
   private static final Set<String> WORDS_FOR_TIME =
-      Set.of("timestamp", "ts", "datetime", "eventtime", "timems");
+      Set.of("time", "timestamp", "ts", "datetime", "eventtime", "timems");
 
   /** Shorter names are one letter away from too many other words. */
   private static final int SHORTEST_TO_MISTYPE = 4;
 
   private ColumnNames() {}
 
-  /** Whether the names differ only in letter case, in separators, or by one slip of the finger. */
-  public static boolean isMisspelling(String given, String column) {
-    String one = plain(given);
+  /** Whether the name is another word for an event's time. */
+  public static boolean meansTime(String given) {
+    return WORDS_FOR_TIME.contains(plain(given));
+  }
+
+  /** Whether the names differ by one slip of the finger. So do imsi and imei, so it is a hint. */
+  public static boolean looksLike(String given, String column) {
     String other = plain(column);
-    return one.equals(other)
-        || (column.equals("time") && WORDS_FOR_TIME.contains(one))
-        || (other.length() >= SHORTEST_TO_MISTYPE && differByOneSlip(one, other));
+    return other.length() >= SHORTEST_TO_MISTYPE && differByOneSlip(plain(given), other);
   }
 
   /** Whether the names differ only in letter case and separators, as "Card No" and card_no do. */

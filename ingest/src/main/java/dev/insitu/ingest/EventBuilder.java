@@ -90,15 +90,23 @@ final class EventBuilder {
     return column;
   }
 
-  /** Refuses a field that may be meant for a column for which the event has given no value. */
-  void checkIsExtra(String name) {
-    boolean misspelt = !timed && ColumnNames.isMisspelling(name, "time");
+  /** What the stream calls a field of a record, or an empty text if it is to be left out. */
+  String nameOf(String field) {
+    return intake.renamed().getOrDefault(field, field);
+  }
+
+  /** Refuses a field that is meant for a column, or a time, for which the event has no value. */
+  void checkIsExtra(String name, CharSequence json) {
     for (int column = 0; column < columns.size(); column++) {
-      misspelt |=
-          !row.isGiven(column) && ColumnNames.isMisspelling(name, columns.get(column).name());
+      if (!row.isGiven(column) && ColumnNames.isSameWords(name, columns.get(column).name())) {
+        throw unknown(name);
+      }
     }
-    if (misspelt) {
-      throw unknown(name);
+    if (!timed
+        && (ColumnNames.meansTime(name) || RecordTimes.isFarFrom(name, json, intake.untimedMs()))) {
+      throw bad(
+          "the record has %s but no 'time'; in the source's \"rename\", make it \"time\", or \"\" to date the event by the record's timestamp"
+              .formatted(BadValue.quote(name)));
     }
   }
 

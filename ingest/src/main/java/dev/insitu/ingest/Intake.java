@@ -2,6 +2,7 @@ package dev.insitu.ingest;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Schema;
+import java.util.Map;
 
 /**
  * What a batch is held against as it is read.
@@ -12,6 +13,7 @@ import dev.insitu.rules.Schema;
  * @param accepted the times that an event may have, once it is shifted
  * @param takesIds whether a row may bring a {@link RowId}
  * @param skipsBadRows whether a bad row is rejected alone, and not with its batch
+ * @param renamed the stream's names for the fields of a topic's records. An empty one means none.
  */
 public record Intake(
     String site,
@@ -21,7 +23,8 @@ public record Intake(
     long untimedMs,
     Times accepted,
     boolean takesIds,
-    boolean skipsBadRows) {
+    boolean skipsBadRows,
+    Map<String, String> renamed) {
 
   /** A span of cluster time, with both its ends. */
   public record Times(long oldestMs, long newestMs) {
@@ -49,23 +52,31 @@ public record Intake(
   }
 
   public Intake(String site, Schema stream, long nowMs, long shiftMs) {
-    this(site, stream, nowMs, shiftMs, nowMs, Times.around(nowMs), false, false);
+    this(site, stream, nowMs, shiftMs, nowMs, Times.around(nowMs), false, false, Map.of());
   }
 
   public Intake withUntimedMs(long timeMs) {
-    return new Intake(site, stream, nowMs, shiftMs, timeMs, accepted, takesIds, skipsBadRows);
+    return new Intake(
+        site, stream, nowMs, shiftMs, timeMs, accepted, takesIds, skipsBadRows, renamed);
   }
 
   public Intake accepting(Times times) {
-    return new Intake(site, stream, nowMs, shiftMs, untimedMs, times, takesIds, skipsBadRows);
+    return new Intake(
+        site, stream, nowMs, shiftMs, untimedMs, times, takesIds, skipsBadRows, renamed);
   }
 
   public Intake takingIds(boolean takes) {
-    return new Intake(site, stream, nowMs, shiftMs, untimedMs, accepted, takes, skipsBadRows);
+    return new Intake(
+        site, stream, nowMs, shiftMs, untimedMs, accepted, takes, skipsBadRows, renamed);
   }
 
   public Intake skippingBadRows(boolean skips) {
-    return new Intake(site, stream, nowMs, shiftMs, untimedMs, accepted, takesIds, skips);
+    return new Intake(site, stream, nowMs, shiftMs, untimedMs, accepted, takesIds, skips, renamed);
+  }
+
+  public Intake renaming(Map<String, String> names) {
+    return new Intake(
+        site, stream, nowMs, shiftMs, untimedMs, accepted, takesIds, skipsBadRows, names);
   }
 
   long senderNowMs() {

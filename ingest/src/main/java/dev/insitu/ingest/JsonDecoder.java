@@ -98,7 +98,7 @@ final class JsonDecoder {
     return at == until;
   }
 
-  /** Reads objects in any layout, and leaves out the fields that are no misspelt columns. */
+  /** Reads objects in any layout, and leaves out the fields that are no columns. */
   void decodeRecord(String text, Consumer<Map<String, CharSequence>> leftOut) {
     try (JsonParser json = JsonCells.FACTORY.createParser(text)) {
       while (json.nextToken() != null) {
@@ -107,7 +107,7 @@ final class JsonDecoder {
           throw events.bad("each event must be one JSON object");
         }
         Map<String, CharSequence> extra = readKnownFields(json, text);
-        extra.keySet().forEach(events::checkIsExtra);
+        extra.forEach(events::checkIsExtra);
         events.endEvent();
         leftOut.accept(extra);
       }
@@ -121,9 +121,16 @@ final class JsonDecoder {
       throws IOException {
     Map<String, CharSequence> extra = new LinkedHashMap<>();
     while (json.nextToken() == JsonToken.FIELD_NAME) {
-      int column = events.find(json.currentName());
-      if (column == EventBuilder.UNKNOWN) {
-        extra.put(json.currentName(), skipValue(json, text));
+      String name = events.nameOf(json.currentName());
+      int column = events.find(name);
+      if (name.isEmpty()) {
+        skipValue(json, text);
+      } else if (column == EventBuilder.UNKNOWN) {
+        extra.put(name, skipValue(json, text));
+      } else if (column == EventBuilder.TIME) {
+        if (json.nextToken() != JsonToken.VALUE_NULL) {
+          events.setTime(RecordTimes.read(json));
+        }
       } else {
         readField(json, column);
       }

@@ -10,10 +10,12 @@ import java.util.stream.IntStream;
 
 /** The columns of one site's batches. A site that is cut off may not know the newest ones yet. */
 final class BatchColumns {
+  private final String header;
   private final List<String> names;
   private final BitSet unknown = new BitSet();
 
   BatchColumns(String header) {
+    this.header = header;
     names = cellsOf(header);
   }
 
@@ -26,13 +28,22 @@ final class BatchColumns {
     return unknown.cardinality() > before;
   }
 
-  /** A column that the site lacks, and in which this line has a value. */
-  Optional<String> unknownIn(String line) {
+  /** Rejects a row that has a value in a column that the site lacks. */
+  Optional<Reject> rejectIfUnknown(Row row) {
     if (unknown.isEmpty()) {
       return Optional.empty();
     }
-    List<String> cells = cellsOf(line);
-    return unknown.stream().filter(it -> !cells.get(it).isEmpty()).mapToObj(names::get).findFirst();
+    List<String> cells = cellsOf(row.text());
+    return unknown.stream()
+        .filter(it -> !cells.get(it).isEmpty())
+        .mapToObj(
+            it ->
+                row.rejected("its site has not learned of the column '" + names.get(it) + "' yet"))
+        .findFirst();
+  }
+
+  String header() {
+    return cut(header);
   }
 
   /** A line of a batch without the columns that the site lacks. */

@@ -5,11 +5,11 @@ import dev.insitu.cli.Output;
 import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
@@ -17,6 +17,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -36,21 +37,52 @@ final class Courier implements AutoCloseable {
   private static final String IN_DOUBT =
       "its site did not confirm it within an hour, so it may or may not be saved";
 
-  private record Report(String file, long line, long saved, long rejected) {}
+  private record Report(String file, long line, long saved, long repeats, long rejected) {
+    String toLine() {
+      return "%s, to line %d: %,d saved, %,d repeats, %,d set aside"
+          .formatted(file, line, saved, repeats, rejected);
+    }
+  }
 
-  /** What became of the rows that a parcel has not saved. */
-  private record Outcome(List<Reject> rejected, int passedOver) {}
+  private interface Call<T> {
+    T make() throws IOException, InterruptedException;
+  }
+
+  /** What became of the rows of one try. */
+  private static final class Outcome implements Shipment.Listener {
+    final boolean isInDoubt;
+    final List<Reject> rejected = new ArrayList<>();
+    long saved;
+    long repeats;
+
+    Outcome(boolean isInDoubt) {
+      this.isInDoubt = isInDoubt;
+    }
+
+    @Override
+    public void onSaved(String site, long savedRows, long repeatedRows) {
+      saved += savedRows;
+      repeats += repeatedRows;
+    }
+
+    @Override
+    public void onRejected(Reject reject) {
+      rejected.add(
+          isInDoubt
+              ? new Reject(reject.line(), reject.reason() + "; " + IN_DOUBT, reject.row())
+              : reject);
+    }
+  }
 
   private final Sites sites;
   private final Sites otherConnections;
   private final Ledger ledger;
-  private final SharedLogs shared;
   private final Output output;
   private final ExecutorService threads = Executors.newFixedThreadPool(2);
   private Future<?> underway = CompletableFuture.completedFuture(true);
+  private boolean hasWarnedOfLevel;
 
-  Courier(Sites sites, Ledger ledger, SharedLogs shared, Output output) {
-    this.shared = shared;
+  Courier(Sites sites, Ledger ledger, Output output) {
     this.sites = sites.forAnotherThread();
     this.otherConnections = sites.forAnotherThread();
     this.ledger = ledger;
@@ -71,7 +103,8 @@ final class Courier implements AutoCloseable {
     underway =
         threads.submit(
             () -> {
-              finish(ledger.begin(parcel, encoded));
+              Parcel ready = prepare(parcel);
+              finish(ledger.begin(ready, ready.equals(parcel) ? encoded : Ledger.encode(ready)));
               return true;
             });
   }
@@ -99,123 +132,120 @@ final class Courier implements AutoCloseable {
     }
   }
 
-  private void finish(Ledger.Outgoing outgoing) throws IOException, InterruptedException {
-    Parcel parcel = outgoing.parcel();
-    Outcome outcome = shipUntilAnswered(parcel);
-    List<Reject> rejected = new ArrayList<>(outcome.rejected());
-    int saved = parcel.rows().size() - rejected.size() - outcome.passedOver();
-    if (outcome.passedOver() > 0) {
+  /** Settles how its rows will leave, since every try must make the same choice. */
+  private Parcel prepare(Parcel parcel) throws IOException, InterruptedException {
+    Set<String> keyedSites = new HashSet<>();
+    for (String site : parcel.rows().stream().map(Row::site).distinct().toList()) {
+      if (!untilAnswered(() -> sites.takesIds(site))) {
+        keyedSites.add(site);
+      }
+    }
+    if (!keyedSites.isEmpty() && !hasWarnedOfLevel) {
+      hasWarnedOfLevel = true;
       output.note(
-          "%s: %,d rows were saved already, by another 'insitu send'"
-              .formatted(parcel.bookmark().name(), outcome.passedOver()));
+          "warning: until 'insitu upgrade', a site saves a row again if it has it from another sender");
     }
-    rejected.addAll(parcel.rejects());
-    rejected.sort(Comparator.comparingLong(Reject::line));
-    ledger.finish(outgoing, rejected);
-    if (!parcel.rows().isEmpty() || !rejected.isEmpty()) {
-      Bookmark end = parcel.bookmark();
-      long line = end.place().lines() + end.tail().lines().count();
-      output.result(
-          new Report(end.name(), line, saved, rejected.size()),
-          () ->
-              output.line(
-                  "%s, to line %d: %,d saved, %,d set aside"
-                      .formatted(end.name(), line, saved, rejected.size())));
-    }
+    List<Row> rows = LinesWithoutIds.leaveOut(parcel, ledger);
+    int repeats = parcel.rows().size() - rows.size();
+    return keyedSites.isEmpty() && repeats == 0
+        ? parcel
+        : new Parcel(
+            parcel.id(),
+            parcel.readMs(),
+            parcel.header(),
+            rows,
+            parcel.rejects(),
+            repeats,
+            parcel.bookmark(),
+            keyedSites);
   }
 
-  /** Each try looks at what was sent by hand, which may have happened since the last. */
-  private Outcome shipUntilAnswered(Parcel parcel) throws IOException, InterruptedException {
+  private void finish(Ledger.Outgoing outgoing) throws IOException, InterruptedException {
+    Parcel parcel = outgoing.parcel();
     List<Row> rows = parcel.rows();
     boolean dense =
         rows.size() > Shipment.MOST_ROWS
             && Math.abs(rows.get(rows.size() - 1).timeMs() - rows.get(0).timeMs())
                 <= MOST_DISORDER_MS;
     int half = dense ? rows.size() / 2 : rows.size();
-    List<Reject> first = inDoubt(rows.subList(0, half));
-    List<Reject> second = inDoubt(rows.subList(half, rows.size()));
-    Map<String, SentRows.Matches> before = ledger.matchesBefore(parcel);
-    while (!rows.isEmpty() && System.currentTimeMillis() - parcel.readMs() < Time.LATEST_MS) {
-      FolderLock turn = shared.turnAt(parcel);
-      try (turn) {
-        SentByHand byHand = shared.sentByHand(parcel, before);
-        Future<Optional<List<Reject>>> beside =
-            threads.submit(() -> ship(parcel, half, rows.size(), otherConnections, byHand));
-        Optional<List<Reject>> ofFirst = ship(parcel, 0, half, sites, byHand);
-        Optional<List<Reject>> ofSecond = resultOf(beside);
-        first = ofFirst.orElse(first);
-        second = ofSecond.orElse(second);
-        if (ofFirst.isPresent() && ofSecond.isPresent()) {
-          ledger.onMatched(parcel, byHand.matches());
-          return new Outcome(joined(first, second, byHand.rejected()), byHand.passedOver());
-        }
-      } catch (IOException failure) {
-        warnOf(failure);
-      }
-      Thread.sleep(RETRY_PAUSE_MS);
+    Future<Outcome> beside =
+        threads.submit(
+            () -> untilAnswered(() -> ship(parcel, half, rows.size(), otherConnections)));
+    Outcome first = untilAnswered(() -> ship(parcel, 0, half, sites));
+    Outcome second = resultOf(beside);
+    List<Reject> rejected =
+        Stream.of(first.rejected, second.rejected, parcel.rejects())
+            .flatMap(List::stream)
+            .sorted(Comparator.comparingLong(Reject::line))
+            .toList();
+    ledger.finish(outgoing, rejected);
+    Bookmark end = parcel.bookmark();
+    Report report =
+        new Report(
+            end.name(),
+            end.place().lines() + end.tail().lines().count(),
+            first.saved + second.saved,
+            first.repeats + second.repeats + parcel.repeats(),
+            rejected.size());
+    if (report.saved() + report.repeats() + report.rejected() > 0) {
+      output.result(report, () -> output.line(report.toLine()));
     }
-    return new Outcome(joined(first, second, List.of()), 0);
   }
 
-  private static List<Reject> inDoubt(List<Row> rows) {
-    return rows.stream().map(row -> row.rejected(IN_DOUBT)).toList();
+  private <T> T untilAnswered(Call<T> call) throws InterruptedException {
+    while (true) {
+      try {
+        return call.make();
+      } catch (IOException unanswered) {
+        output.note("warning: " + Failures.describe(unanswered) + "; trying again");
+        Thread.sleep(RETRY_PAUSE_MS);
+      }
+    }
   }
 
-  private static List<Reject> joined(List<Reject> first, List<Reject> second, List<Reject> third) {
-    return Stream.of(first, second, third).flatMap(List::stream).toList();
-  }
-
-  /** Returns the rejected rows, or nothing if it must be tried again. */
-  private Optional<List<Reject>> ship(
-      Parcel parcel, int from, int until, Sites to, SentByHand byHand) throws InterruptedException {
-    List<Reject> rejected = new ArrayList<>();
+  private Outcome ship(Parcel parcel, int from, int until, Sites to)
+      throws IOException, InterruptedException {
+    Outcome outcome = new Outcome(System.currentTimeMillis() - parcel.readMs() >= Time.LATEST_MS);
+    List<Row> rows = parcel.rows().subList(from, until);
+    String salt = parcel.id() + " " + from;
     Shipment shipment =
         new Shipment(
-            parcel.bookmark().name(),
-            to,
-            parcel.header(),
-            parcel.id() + " " + from,
-            listener(parcel.bookmark(), byHand, rejected),
-            output::note);
-    try {
-      shipment.remembering(ledger.sentBatches(), parcel.id() + " " + from, new FileTop(to));
-      for (Row row : parcel.rows().subList(from, until)) {
+            first -> {
+              Destination site = new Destination(to, first.site(), parcel.header(), outcome);
+              if (!parcel.isKeyed(first)) {
+                return site::send;
+              }
+              KeyedBatches.Origin origin =
+                  new KeyedBatches.Origin(salt, false, savedLines(rows, first.site(), salt, to));
+              return new KeyedBatches(to, site, origin, outcome)::send;
+            });
+    for (Row row : rows) {
+      // A row's id is kept for as long as its time is accepted.
+      if (outcome.isInDoubt && (!row.timed() || parcel.isKeyed(row))) {
+        outcome.rejected.add(row.rejected(IN_DOUBT));
+      } else {
         shipment.add(row);
       }
-      shipment.flush();
-      return Optional.of(rejected);
-    } catch (IOException unanswered) {
-      warnOf(unanswered);
-      return Optional.empty();
     }
+    shipment.flush();
+    return outcome;
   }
 
-  private void warnOf(IOException failure) {
-    output.note("warning: " + Failures.describe(failure) + "; trying again");
-  }
-
-  private Shipment.Listener listener(Bookmark file, SentByHand byHand, List<Reject> rejected) {
-    return new Shipment.Listener() {
-      @Override
-      public BitSet savedByOthers(String site, List<Row> rows)
-          throws IOException, InterruptedException {
-        return byHand.findSaved(site, rows);
+  /** Those of the site's rows that an earlier version has saved, by its own notes. */
+  private Set<Long> savedLines(List<Row> rows, String site, String salt, Sites to)
+      throws IOException, InterruptedException {
+    Set<Long> lines =
+        rows.stream()
+            .filter(row -> row.site().equals(site))
+            .map(Row::line)
+            .collect(Collectors.toSet());
+    Set<Long> saved = new HashSet<>();
+    for (OldBatchLogs.Batch batch : ledger.oldBatches(salt)) {
+      if (lines.containsAll(batch.lines())
+          && to.savedUnder(site, batch.key()) == batch.lines().size()) {
+        saved.addAll(batch.lines());
       }
-
-      @Override
-      public void onSending(String key, List<Destination.Held> batch) throws IOException {
-        shared.onSending(file, key, batch);
-      }
-
-      @Override
-      public void onSaved(String site, long rows) throws IOException {
-        shared.onSaved(file, site);
-      }
-
-      @Override
-      public void onRejected(Reject reject) {
-        rejected.add(reject);
-      }
-    };
+    }
+    return saved;
   }
 }

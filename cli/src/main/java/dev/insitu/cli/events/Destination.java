@@ -1,100 +1,115 @@
 package dev.insitu.cli.events;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.ingest.RowId;
+import java.io.IOException;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
 
 /**
- * The rows of a {@link Shipment} that wait for one site, and the batches that they may form.
- *
- * <p>Batches are aligned to powers of two. So a later run, for which the first keys have expired,
- * need try only 13 rows to find the start of the batch that holds a given one.
+ * Posts the rows that a file has for one site, with their ids. Any batch may be posted again, whole
+ * or in parts, since the site drops the rows that it has.
  */
 final class Destination {
-  /**
-   * @param fingerprint by which {@link SentRows} knows it
-   * @param index counts the rows, of all sites, that leave together
-   * @param reach a batch that begins with this row ends before that index
-   */
-  record Held(Row row, long fingerprint, int index, int reach) {
-    /** Whether its fingerprint has a time or a place in a parcel, and not only values. */
-    boolean isTelling() {
-      return row.timed() || fingerprint != row.fingerprint();
-    }
-  }
-
   final String site;
   final BatchColumns columns;
-  final BatchKeys keys;
-  final SentRows sent;
-  final List<Held> rows = new ArrayList<>();
-
-  /** The indexes of the waiting rows that the site has saved already. */
-  private final BitSet saved = new BitSet();
+  private final Sites sites;
+  private final Shipment.Listener listener;
 
   /** The most rows that the site takes at once. */
-  int mostRows = Integer.MAX_VALUE;
+  private int mostRows = Integer.MAX_VALUE;
 
-  /** The site is known to refuse what is older. */
-  long oldestMs = Long.MIN_VALUE;
-
-  Destination(String site, BatchColumns columns, BatchKeys keys, SentRows sent) {
+  Destination(Sites sites, String site, String header, Shipment.Listener listener) {
+    this.sites = sites;
     this.site = site;
-    this.columns = columns;
-    this.keys = keys;
-    this.sent = sent;
+    this.columns = new BatchColumns(header);
+    this.listener = listener;
   }
 
-  void add(Row row, long fingerprint, int index) {
-    int reach = Integer.MAX_VALUE;
-    if (!rows.isEmpty()) {
-      int length = Integer.highestOneBit(index ^ rows.get(rows.size() - 1).index());
-      reach = (index & -length) + length;
+  void send(List<Row> rows) throws IOException, InterruptedException {
+    mostRows = Integer.MAX_VALUE;
+    for (int done = 0; done < rows.size(); ) {
+      int count = Math.min(rows.size() - done, mostRows);
+      done += settle(rows.subList(done, done + count)) ? count : 0;
     }
-    rows.add(new Held(row, fingerprint, index, reach));
   }
 
-  Row row(int position) {
-    return rows.get(position).row();
-  }
-
-  void markSaved(BitSet positions) {
-    saved.clear();
-    positions.stream().forEach(position -> saved.set(rows.get(position).index()));
-  }
-
-  boolean isSaved(int position) {
-    return saved.get(rows.get(position).index());
-  }
-
-  /** Whether the site lacks the row, and knows all its columns. */
-  boolean isWanted(int position) {
-    return !isSaved(position) && columns.unknownIn(row(position).text()).isEmpty();
-  }
-
-  /** Whether an earlier run got beyond this row, and so has logged all its batches up to here. */
-  boolean isBeforeSaved(int position) {
-    return position < rows.size() && rows.get(position).index() < saved.length();
-  }
-
-  boolean isTooOld(int position) {
-    return row(position).timeMs() < oldestMs;
-  }
-
-  boolean reaches(int first, int last) {
-    return last < rows.size() && rows.get(last).index() < rows.get(first).reach();
-  }
-
-  /** The next batch, without the rows that are not wanted or lie before a time. */
-  List<Held> pick(long fromMs, int most) {
-    List<Held> batch = new ArrayList<>();
-    for (int position = 0;
-        batch.size() < most && (reaches(0, position) || isBeforeSaved(position));
-        position++) {
-      if (row(position).timeMs() >= fromMs && isWanted(position)) {
-        batch.add(rows.get(position));
+  /** False if the site has asked for another form, and nothing is settled. */
+  private boolean settle(List<Row> rows) throws IOException, InterruptedException {
+    List<Row> batch = new ArrayList<>();
+    List<Reject> unknown = new ArrayList<>();
+    StringBuilder body = new StringBuilder(RowId.FIELD + "," + columns.header());
+    for (Row row : rows) {
+      Optional<Reject> reject = columns.rejectIfUnknown(row);
+      if (reject.isPresent()) {
+        unknown.add(reject.get());
+      } else {
+        batch.add(row);
+        body.append(row.id()).append(',').append(columns.cut(row.text()));
       }
     }
-    return batch;
+    if (!batch.isEmpty() && !post(batch, body.toString())) {
+      return false;
+    }
+    for (Reject reject : unknown) {
+      listener.onRejected(reject);
+    }
+    return true;
+  }
+
+  private boolean post(List<Row> batch, String body) throws IOException, InterruptedException {
+    // With the key, the rows of a try whose answer was lost count as saved, and not as repeats.
+    String key = UUID.randomUUID().toString();
+    for (boolean skips = !listener.mayStop(); ; skips = true) {
+      try {
+        report(batch, sites.post(site, body, key, skips));
+        return true;
+      } catch (Nodes.Overloaded tooCostly) {
+        mostRows = Shipment.partSize(tooCostly, batch);
+        return false;
+      } catch (Nodes.Refused refused) {
+        int status = refused.problem.path("status").asInt();
+        Refusal refusal = Refusal.of(refused.problem);
+        int blamed = refusal.blamedAmong(Refusal.linesOf(batch));
+        if (!Refusal.isOfRows(status)) {
+          throw refused;
+        } else if (columns.learnFrom(refusal.reason()) || refusal.agedWhileItWaited()) {
+          return false;
+        } else if (blamed < 0 && !sites.stillTakesIds(site)) {
+          throw new IOException("the site is below feature level 15 again, or not yet at it");
+        } else if (blamed < 0 || (skips && batch.size() == 1)) {
+          for (Row row : batch) {
+            reject(row, refusal);
+          }
+          return true;
+        } else if (skips) {
+          // It can't read past that row, so that must come alone.
+          mostRows = batch.size() / 2;
+          return false;
+        }
+        listener.stopIfDue(batch.get(blamed), refusal);
+      }
+    }
+  }
+
+  private void report(List<Row> batch, JsonNode receipt) throws IOException {
+    listener.onSaved(
+        receipt.get("site").asText(),
+        receipt.get("count").asLong(),
+        receipt.path("repeats").asLong());
+    JsonNode rejected = receipt.path("rejected");
+    List<Long> lines = rejected.isEmpty() ? List.of() : Refusal.linesOf(batch);
+    for (JsonNode entry : rejected) {
+      Refusal refusal = Refusal.of(entry);
+      reject(batch.get(refusal.blamedAmong(lines)), refusal);
+    }
+  }
+
+  void reject(Row row, Refusal refusal) throws IOException {
+    listener.stopIfDue(row, refusal);
+    listener.onRejected(row.rejected(refusal.reasonFor(row)));
   }
 }

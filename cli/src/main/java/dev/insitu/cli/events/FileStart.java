@@ -3,10 +3,6 @@ package dev.insitu.cli.events;
 import dev.insitu.reference.trace.EventFile;
 import dev.insitu.reference.trace.Lines;
 import dev.insitu.reference.trace.TraceException;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * The first good row of a followed file. A bad one, such as a row of units, may be the same in
@@ -19,7 +15,6 @@ import java.util.stream.Collectors;
  */
 record FileStart(
     long fingerprint, long line, Lines.Place end, boolean timed, String text, boolean unended) {
-  private static final Pattern PUNCTUATION = Pattern.compile("[,;|\t{}]");
   private static final int KEPT_CHARACTERS = 1_000;
 
   static FileStart of(EventFile rows) {
@@ -28,7 +23,7 @@ record FileStart(
     boolean unended = rows.lines().isInLastLine();
     return found
         ? new FileStart(
-            fingerprintOf(rows),
+            LineLog.fingerprintOfRow(rows.written()),
             rows.line() - rows.titleLines(),
             rows.lines().place(),
             rows.hasTime(),
@@ -46,25 +41,6 @@ record FileStart(
         && other.startText().startsWith(text);
   }
 
-  /**
-   * Whether it is the other's first row with other separators or quotes, or more or fewer cells.
-   */
-  boolean isRewriteOf(Bookmark other) {
-    List<String> mine = valuesIn(text);
-    List<String> theirs = valuesIn(other.startText());
-    boolean telling = timed && Math.min(mine.size(), theirs.size()) > 1;
-    mine.removeIf(theirs::remove);
-    return telling && (mine.isEmpty() || theirs.isEmpty());
-  }
-
-  private static List<String> valuesIn(String row) {
-    return PUNCTUATION
-        .splitAsStream(row.replace("\"", ""))
-        .map(String::strip)
-        .filter(value -> !value.isEmpty())
-        .collect(Collectors.toCollection(ArrayList::new));
-  }
-
   static boolean advanceToGoodRow(EventFile rows) {
     while (true) {
       rows.lines().drainTaken(0, line -> {});
@@ -80,10 +56,5 @@ record FileStart(
         // It is set aside when the file is read.
       }
     }
-  }
-
-  /** That of the present row's first line, as a {@link LineLog} has it. */
-  static long fingerprintOf(EventFile rows) {
-    return Fingerprints.of(rows.written().lines().findFirst().orElse(""));
   }
 }

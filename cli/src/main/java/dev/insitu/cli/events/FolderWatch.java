@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 final class FolderWatch implements Closeable {
   private static final Duration ROUND = Duration.ofMillis(100);
 
-  /** Longer than sites take a row, so that a copy which comes later saves nothing. */
+  /** For so long, a copy of a file that has gone is read on from where that was left. */
   private static final Duration REMEMBER = Duration.ofHours(2);
 
   /** The names under which programs write a file before they give it its own. */
@@ -43,17 +43,6 @@ final class FolderWatch implements Closeable {
   private record Listed(Path path, BasicFileAttributes attributes) {
     String identity() {
       return path.getFileName() + " " + attributes.fileKey();
-    }
-
-    /** It ends as {@link Bookmark#identityIn} needs. */
-    String stamp() {
-      String born = "@" + attributes.creationTime().to(TimeUnit.MICROSECONDS);
-      return attributes.lastModifiedTime().toMillis()
-          + " "
-          + attributes.size()
-          + " "
-          + identity()
-          + born;
     }
   }
 
@@ -141,13 +130,15 @@ final class FolderWatch implements Closeable {
             .thenComparing(Listed::path));
     Map<String, FollowedFile> before = files;
     files = new LinkedHashMap<>();
+    BasicFileAttributes ofFolder = Files.readAttributes(folder, BasicFileAttributes.class);
     for (Listed listed : listing) {
+      String stamp = Stamp.of(listed.path(), listed.attributes(), ofFolder);
       FollowedFile file = before.remove(listed.identity());
       if (file == null) {
         courier.await();
-        file = new FollowedFile(listed.path(), listed.stamp(), settle, ledger.bookmarks());
+        file = new FollowedFile(listed.path(), stamp, settle, ledger.bookmarks());
       }
-      file.onSeen(listed.stamp());
+      file.onSeen(stamp);
       files.put(listed.identity(), file);
     }
     return List.copyOf(before.values());
@@ -229,13 +220,13 @@ final class FolderWatch implements Closeable {
   private void sweep() throws IOException, InterruptedException {
     courier.await();
     sweptNanos = System.nanoTime();
-    Map<String, Long> starts = new HashMap<>();
-    files.values().forEach(file -> starts.put(file.name(), file.start()));
+    Map<String, FollowedFile> byName = new HashMap<>();
+    files.values().forEach(file -> byName.put(file.name(), file));
     Set<Bookmark> earlier = orphans;
     orphans = new HashSet<>();
     for (Bookmark bookmark : List.copyOf(ledger.bookmarks())) {
-      Long start = starts.get(bookmark.name());
-      if (start == null || (start != 0 && start != bookmark.start())) {
+      FollowedFile file = byName.get(bookmark.name());
+      if (file == null || !file.mayNeed(bookmark)) {
         orphans.add(bookmark);
         if (earlier.contains(bookmark)) {
           ledger.forget(bookmark);

@@ -51,6 +51,12 @@ final class FollowedFile implements Closeable {
     return start;
   }
 
+  /** Whether a bookmark with its name may be its own. */
+  boolean mayNeed(Bookmark bookmark) {
+    return (start == 0 || start == bookmark.start())
+        && (bookmark.key() == null || Stamp.areOfOneFile(bookmark.stamp(), stamp));
+  }
+
   void onSeen(String latestStamp) throws IOException {
     if (!latestStamp.equals(stamp) || (open != null && !isDue() && open.bytes().hasMore())) {
       stamp = latestStamp;

@@ -31,17 +31,14 @@ import java.util.stream.Stream;
 final class Ledger implements Closeable {
   private static final String BOOKMARK = ".bookmark";
   private static final String LINES = ".lines";
-  private static final String MATCHES = ".matches";
-  private static final String VERSION = ".version";
+
+  /** Versions before 0.8.0 kept these too. */
+  private static final String OUTDATED = ".*\\.(matches|version)";
 
   /**
    * @param rejectsBytes where its rejected rows go in the file that holds them
    */
   record Outgoing(Parcel parcel, long rejectsBytes) {}
-
-  /** What a file's rows have matched of those sent by hand, without and with its last parcel. */
-  record Matched(
-      String parcel, Map<String, SentRows.Matches> before, Map<String, SentRows.Matches> after) {}
 
   private final Path rejects;
   private final Path folder;
@@ -54,7 +51,7 @@ final class Ledger implements Closeable {
     this.rejects = rejects;
     folder = Files.createDirectories(rejects.resolve(".insitu-watch"));
     outbox = folder.resolve("outbox");
-    batches = Files.createDirectories(folder.resolve("batches"));
+    batches = folder.resolve("batches");
     lock = FileChannel.open(folder.resolve("lock"), CREATE, WRITE);
     try {
       load();
@@ -72,7 +69,10 @@ final class Ledger implements Closeable {
     try (DirectoryStream<Path> files = Files.newDirectoryStream(folder, "*" + BOOKMARK)) {
       for (Path file : files) {
         Bookmark bookmark = read(file, Bookmark.class);
-        bookmarks.put(bookmark.id(), bookmark);
+        boolean isOld = bookmark.key() == null && bookmark.keyedMs() == 0;
+        bookmarks.put(
+            bookmark.id(),
+            bookmark.keyedAt(isOld ? Files.getLastModifiedTime(file).toMillis() : 0));
       }
     }
     removeLeftovers();
@@ -82,12 +82,10 @@ final class Ledger implements Closeable {
   private void removeLeftovers() throws IOException {
     Set<Path> needed = new HashSet<>();
     Stream.concat(bookmarks().stream(), unfinished().map(it -> it.parcel().bookmark()).stream())
-        .forEach(it -> needed.addAll(List.of(linesFileOf(it), matchesFileOf(it))));
+        .forEach(it -> needed.add(linesFileOf(it)));
     for (Path file : Folders.list(folder)) {
-      if (((file.toString().endsWith(LINES) || file.toString().endsWith(MATCHES))
-              && !needed.contains(file))
-          || (file.toString().endsWith(VERSION)
-              && !bookmarks.containsKey(Files.readString(file)))) {
+      if ((file.toString().endsWith(LINES) && !needed.contains(file))
+          || file.toString().matches(OUTDATED)) {
         Files.delete(file);
       }
     }
@@ -106,43 +104,8 @@ final class Ledger implements Closeable {
     return folder.resolve(bookmark.id() + "-" + bookmark.generation() + LINES);
   }
 
-  /** Notes that a file with another first row is a changed version of the bookmark's file. */
-  void onChangedVersion(long start, Bookmark original) throws IOException {
-    if (originalOf(start).isEmpty()) {
-      replace(folder.resolve(start + VERSION), original.id().getBytes(UTF_8));
-    }
-  }
-
-  Optional<Bookmark> originalOf(long start) throws IOException {
-    Path note = folder.resolve(start + VERSION);
-    return Optional.ofNullable(Files.exists(note) ? bookmarks.get(Files.readString(note)) : null);
-  }
-
-  private Path matchesFileOf(Bookmark bookmark) {
-    return folder.resolve(bookmark.start() + MATCHES);
-  }
-
-  /** By site, what the file's parcels before this one have matched. */
-  Map<String, SentRows.Matches> matchesBefore(Parcel parcel) throws IOException {
-    Path file = matchesFileOf(parcel.bookmark());
-    if (!Files.exists(file)) {
-      return Map.of();
-    }
-    Matched matched = read(file, Matched.class);
-    return matched.parcel().equals(parcel.id()) ? matched.before() : matched.after();
-  }
-
-  void onMatched(Parcel parcel, Map<String, SentRows.Matches> after) throws IOException {
-    Map<String, SentRows.Matches> before = matchesBefore(parcel);
-    if (!after.equals(before)) {
-      Matched matched = new Matched(parcel.id(), before, after);
-      replace(matchesFileOf(parcel.bookmark()), Output.JSON.writeValueAsBytes(matched));
-    }
-  }
-
-  /** What was sent of the parcel that is under way. */
-  SentFiles sentBatches() throws IOException {
-    return SentFiles.in(batches);
+  List<OldBatchLogs.Batch> oldBatches(String salt) throws IOException {
+    return OldBatchLogs.read(batches, salt);
   }
 
   Optional<Outgoing> unfinished() throws IOException {
@@ -159,8 +122,11 @@ final class Ledger implements Closeable {
     String start = "{\"rejects_bytes\":" + outgoing.rejectsBytes() + ",\"parcel\":";
     replace(outbox, start.getBytes(UTF_8), encoded, "}".getBytes(UTF_8));
     // Only now is the last parcel's outbox sure to be gone from the disk.
-    for (Path log : Folders.list(batches)) {
-      Files.delete(log);
+    if (Files.exists(batches)) {
+      for (Path log : Folders.list(batches)) {
+        Files.delete(log);
+      }
+      Files.delete(batches);
     }
     return outgoing;
   }
@@ -172,7 +138,7 @@ final class Ledger implements Closeable {
       Disk.writeFrom(outgoing.rejectsBytes(), aside, lines.getBytes(UTF_8));
       Disk.syncWithFolder(aside);
     }
-    Bookmark bookmark = outgoing.parcel().bookmark();
+    Bookmark bookmark = bookmarkAfter(outgoing.parcel());
     Files.deleteIfExists(refusalOf(bookmark.name()));
     replace(folder.resolve(bookmark.id() + BOOKMARK), Output.JSON.writeValueAsBytes(bookmark));
     Bookmark replaced = bookmarks.put(bookmark.id(), bookmark);
@@ -180,6 +146,15 @@ final class Ledger implements Closeable {
       Files.deleteIfExists(linesFileOf(replaced));
     }
     Files.delete(outbox);
+  }
+
+  private Bookmark bookmarkAfter(Parcel parcel) {
+    Bookmark bookmark = parcel.bookmark();
+    boolean keyed = parcel.keyedSites() == null || !parcel.keyedSites().isEmpty();
+    return bookmark.keyedAt(
+        keyed
+            ? System.currentTimeMillis()
+            : bookmarks.getOrDefault(bookmark.id(), bookmark).keyedMs());
   }
 
   void forget(Bookmark bookmark) throws IOException {

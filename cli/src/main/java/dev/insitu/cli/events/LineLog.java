@@ -24,6 +24,11 @@ final class LineLog {
     this.file = file;
   }
 
+  /** That of its first line. */
+  static long fingerprintOfRow(String written) {
+    return Fingerprints.of(written.lines().findFirst().orElse(""));
+  }
+
   /** Lines count from 0. Most comparisons end at once, so the first block is small. */
   long fingerprintOf(long line) throws IOException {
     if (line < blockStart || line >= blockStart + block.limit()) {

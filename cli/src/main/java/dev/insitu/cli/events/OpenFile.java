@@ -12,6 +12,8 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,12 @@ final class OpenFile implements Closeable {
   private final EventFile rows;
   private final LineLog.Writer log;
   private final boolean behind;
+  private final Optional<String> cutFrom;
+  private final RowIds ids;
+
+  /** The rows up to this line have left before. They are only counted, for the ids of others. */
+  private final long readLines;
+
   private Bookmark bookmark;
   private boolean isEntered;
   private boolean atEnd;
@@ -52,30 +60,21 @@ final class OpenFile implements Closeable {
     }
   }
 
-  private OpenFile(Source source, Recognition.Resumption resumption, Ledger ledger)
-      throws IOException {
+  private OpenFile(Source source, Resumption.Point point, Ledger ledger) throws IOException {
     channel = source.channel();
     reading = source.reading();
     complete = source.complete();
-    behind = resumption.behind();
-    bookmark = resumption.from();
+    behind = point.behind();
+    cutFrom = point.cutFrom();
+    bookmark = point.from();
     bytes = new WrittenBytes(channel, complete);
     rows = source.read(bytes, reading.notes());
-    log = ledger.linesOf(bookmark).writerAfter(resumption.loggedLines());
+    ids = reading.maker().idsForAFile();
+    log = ledger.linesOf(bookmark).writerAfter(point.loggedLines());
     rows.times().resumeAfter(bookmark.lastLocalMs());
-    long lines = rows.titleLines() + bookmark.loggedLines();
-    do {
-      logTakenLines();
-    } while (rows.lines().place().lines() < lines && rows.skipLine());
-    bookmark = bookmarkAt(rows.lines().place(), bookmark.tail(), bookmark.tailSent(), "");
-    isEntered = resumption.loggedLines() == bookmark.loggedLines();
-    if (!resumption.original().equals(bookmark.name()) && !isEntered) {
-      reading
-          .notes()
-          .accept(
-              "%s: its first %,d lines were read already, in %s"
-                  .formatted(source.path(), lines, resumption.original()));
-    }
+    readLines = rows.titleLines() + bookmark.loggedLines();
+    isEntered = point.loggedLines() == bookmark.loggedLines();
+    passTakenLines();
   }
 
   /**
@@ -102,15 +101,16 @@ final class OpenFile implements Closeable {
   private static @Nullable OpenFile resume(Source source, String stamp, Ledger ledger)
       throws IOException {
     List<WrittenBytes> passes = new ArrayList<>();
-    Recognition.Top top =
+    Resumption.Top top =
         () -> {
           WrittenBytes pass = new WrittenBytes(source.channel(), source.complete());
           passes.add(pass);
           return source.read(pass, note -> {});
         };
-    Recognition.Resumption resumption =
-        new Recognition(source.path(), top, ledger, source.complete()).resumption(stamp);
-    OpenFile file = resumption == null ? null : new OpenFile(source, resumption, ledger);
+    Resumption.Point point =
+        new Resumption(source.path(), stamp, top, ledger)
+            .find(source.complete(), source.reading().notes());
+    OpenFile file = point == null ? null : new OpenFile(source, point, ledger);
     for (WrittenBytes pass : passes) {
       if (pass.wasOverwritten()) {
         return null;
@@ -155,14 +155,24 @@ final class OpenFile implements Closeable {
     List<Reject> bad = new ArrayList<>();
     Bookmark before = bookmark;
     long characters = 0;
-    atEnd = behind;
+    atEnd = false;
     try {
-      for (int count = 0; !atEnd && count < MOST_ROWS && characters < MOST_CHARACTERS; count++) {
+      for (int count = 0; !atEnd && count < MOST_ROWS && characters < MOST_CHARACTERS; ) {
         atEnd = !readRow(good, bad);
-        characters += rows.written().length();
+        if (rows.lines().place().lines() > readLines) {
+          count++;
+          characters += rows.written().length();
+        }
       }
     } catch (TraceException unreadable) {
       damage = unreadable;
+    }
+    if (damage != null && rows.lines().place().lines() < readLines) {
+      throw damage;
+    } else if (rows.lines().place().lines() < readLines) {
+      // The file has lost lines since it was compared, or its last row is not whole yet.
+      atEnd = true;
+      return null;
     }
     boolean whole = atEnd && !isUnfinished();
     bookmark =
@@ -170,7 +180,7 @@ final class OpenFile implements Closeable {
             bookmark.place(),
             bookmark.tail(),
             bookmark.tailSent(),
-            whole ? stamp : Bookmark.identityIn(stamp));
+            whole ? stamp : Stamp.placeIn(stamp));
     if (bytes.wasOverwritten() || (isEntered && bookmark.equals(before))) {
       return null;
     }
@@ -178,7 +188,8 @@ final class OpenFile implements Closeable {
     isEntered = true;
     good.sort(Comparator.comparingLong(row -> row.timed() ? row.timeMs() : Long.MIN_VALUE));
     String id = UUID.randomUUID().toString();
-    return new Parcel(id, System.currentTimeMillis(), RowMaker.headerOf(rows), good, bad, bookmark);
+    return new Parcel(
+        id, System.currentTimeMillis(), RowMaker.headerOf(rows), good, bad, 0, bookmark, Set.of());
   }
 
   private boolean readRow(List<Row> good, List<Reject> bad) throws IOException {
@@ -188,9 +199,23 @@ final class OpenFile implements Closeable {
       if (!rows.advance()) {
         return false;
       }
-      row = reading.maker().of(rows);
+      RowIds.Id id = ids.next(rows);
+      row = rows.lines().place().lines() > readLines ? reading.maker().of(rows, id) : null;
     } catch (TraceException.BadRow refused) {
       mistake = refused.reason();
+    }
+    if (rows.lines().place().lines() <= readLines) {
+      passTakenLines();
+      return true;
+    } else if (cutFrom.isPresent() && rows.lines().isInLastLine()) {
+      throw new TraceException(
+          rows.lines().source(),
+          rows.line(),
+          "the file ends within this line, like a copy of %s that is cut short; if the line is whole, end it with a break"
+              .formatted(cutFrom.get()));
+    } else if (behind) {
+      // It has grown since it was compared, and may go on as its original does.
+      return false;
     }
     if (row != null && start() == 0) {
       // The first good row has only just been written, and may be that of a known file.
@@ -217,6 +242,11 @@ final class OpenFile implements Closeable {
     return true;
   }
 
+  private void passTakenLines() {
+    logTakenLines();
+    bookmark = bookmarkAt(rows.lines().place(), bookmark.tail(), bookmark.tailSent(), "");
+  }
+
   private void logTakenLines() {
     rows.lines().drainTaken(rows.titleLines(), log::add);
   }
@@ -229,11 +259,22 @@ final class OpenFile implements Closeable {
             bookmark.startText(),
             bookmark.generation(),
             rows.times().lastLocalMs());
-    return new Bookmark(bookmark.name(), start(), place, tail, tailSent, stamp, body);
+    return new Bookmark(
+        bookmark.key(),
+        bookmark.name(),
+        start(),
+        place,
+        tail,
+        tailSent,
+        stamp,
+        body,
+        bookmark.keyedMs());
   }
 
   @Override
   public void close() throws IOException {
-    channel.close();
+    try (channel) {
+      ids.close();
+    }
   }
 }

@@ -2,17 +2,12 @@ package dev.insitu.cli.events;
 
 import dev.insitu.reference.trace.EventFile;
 import dev.insitu.reference.trace.Lines;
-import dev.insitu.reference.trace.TraceException;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 
 /** How far a file has the same lines as the one that a bookmark was made for. */
 final class Overlap {
-  private static final int SAMPLED_LINES = 20_000;
-
   enum Kind {
     /** The file has all the lines that were read. */
     ALL,
@@ -89,33 +84,5 @@ final class Overlap {
       lines = same ? place.lines() - titleLines : 0;
     }
     return kind != Kind.SHORTER;
-  }
-
-  /**
-   * Whether the file has rows with times that were read after the place where it differs. A long
-   * log is sampled, to bound the memory.
-   *
-   * @param any whether one such row is enough
-   */
-  boolean sharesLaterRows(EventFile top, boolean any) throws IOException {
-    LongSet sample = new LongOpenHashSet();
-    long stride = 1 + (bookmark.loggedLines() - lines) / SAMPLED_LINES;
-    for (long line = lines; line < bookmark.loggedLines(); line += stride) {
-      sample.add(log.fingerprintOf(line));
-    }
-    int sampled = sample.size();
-    try {
-      while (!sample.isEmpty() && FileStart.advanceToGoodRow(top)) {
-        if (top.line() - top.titleLines() > lines
-            && top.hasTime()
-            && sample.remove(FileStart.fingerprintOf(top))
-            && (any || Likeness.isTelling((long) sampled - sample.size(), sampled - 1L))) {
-          return true;
-        }
-      }
-    } catch (TraceException damaged) {
-      // The file is refused when it is read that far.
-    }
-    return false;
   }
 }

@@ -1,14 +1,17 @@
 package dev.insitu.cli.events;
 
 import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What was read from a followed file in one go.
  *
- * @param id is in the idempotency keys of its batches
  * @param readMs by the wall clock
  * @param rows in time order, after those without a time
+ * @param repeats how many more rows were left out, as their site has them without ids
  * @param bookmark where the file goes on
+ * @param keyedSites those that get {@link KeyedBatches}. It is null, for all, before 0.8.0.
  */
 record Parcel(
     String id,
@@ -16,4 +19,11 @@ record Parcel(
     String header,
     List<Row> rows,
     List<Reject> rejects,
-    Bookmark bookmark) {}
+    int repeats,
+    Bookmark bookmark,
+    @Nullable Set<String> keyedSites) {
+
+  boolean isKeyed(Row row) {
+    return keyedSites == null || keyedSites.contains(row.site());
+  }
+}

@@ -2,18 +2,27 @@ package dev.insitu.cli.events;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A row of a file on its way to a site.
+ * A row of a file on its way to a site. A parcel from before 0.8.0 has no ids, and any number as
+ * {@code equalRows}.
  *
  * @param site empty for whichever site is at the given addresses
- * @param text its line of a batch
+ * @param text its line of a batch, without the id
  * @param written as the file has it
- * @param fingerprint of its time and all its values, or 0 in a parcel of 0.4.0
+ * @param equalRows how many stand between it and its header
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"site", "line", "time_ms", "text", "written", "fingerprint"})
-record Row(String site, long line, long timeMs, String text, String written, long fingerprint) {
+@JsonPropertyOrder({"site", "line", "time_ms", "text", "written", "equal_rows", "id"})
+record Row(
+    String site,
+    long line,
+    long timeMs,
+    String text,
+    String written,
+    long equalRows,
+    @Nullable String id) {
   /** The time of a row that has none, and so is never too old. */
   static final long UNTIMED = Long.MAX_VALUE;
 

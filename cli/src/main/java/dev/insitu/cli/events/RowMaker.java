@@ -4,6 +4,7 @@ import dev.insitu.reference.trace.EventFile;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -11,15 +12,21 @@ import org.jspecify.annotations.Nullable;
  * Makes the rows of a file ready for their sites.
  *
  * @param onlySite null unless the rows of all other sites are left out
- * @param shiftMs is added to all times
+ * @param source the name of the rows' writer, or empty
+ * @param shiftMs if present, is added to all times
  * @param checked whether bad values are looked for here, and not only by the site
  */
-record RowMaker(Sites sites, @Nullable String onlySite, long shiftMs, boolean checked) {
+record RowMaker(
+    Sites sites, @Nullable String onlySite, String source, OptionalLong shiftMs, boolean checked) {
   /** Only a site knows the time, but this machine's clock is hardly that wrong. */
   private static final long SURELY_AHEAD_MS = TimeUnit.DAYS.toMillis(1);
 
   static String headerOf(EventFile file) {
     return "time" + file.cellNames();
+  }
+
+  RowIds idsForAFile() {
+    return new RowIds(source, shiftMs.isPresent());
   }
 
   /** Refuses a file whose rows could not be given to any site. */
@@ -34,7 +41,7 @@ record RowMaker(Sites sites, @Nullable String onlySite, long shiftMs, boolean ch
   }
 
   /** The file's present row, or null if that is left out. */
-  @Nullable Row of(EventFile file) throws IOException {
+  @Nullable Row of(EventFile file, RowIds.Id id) throws IOException {
     String site = file.hasSite() || needsSite() ? file.site() : "";
     if (onlySite != null && !onlySite.equals(site)) {
       return null;
@@ -47,14 +54,14 @@ record RowMaker(Sites sites, @Nullable String onlySite, long shiftMs, boolean ch
     StringBuilder text = new StringBuilder(128);
     long timeMs = Row.UNTIMED;
     if (file.hasTime()) {
-      timeMs = file.timeMs() + shiftMs;
+      timeMs = file.timeMs() + shiftMs.orElse(0);
       text.append(timeMs);
       if (checked && timeMs > System.currentTimeMillis() + SURELY_AHEAD_MS) {
         throw file.mistake("time " + Instant.ofEpochMilli(timeMs) + " is in the future");
       }
     }
     file.appendCells(text, checked);
-    long fingerprint = Fingerprints.of(timeMs + " " + file.content());
-    return new Row(site, file.line(), timeMs, text.toString(), file.written(), fingerprint);
+    return new Row(
+        site, file.line(), timeMs, text.toString(), file.written(), id.equalRows(), id.text());
   }
 }

@@ -21,10 +21,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
-import java.util.UUID;
+import java.util.OptionalLong;
 import java.util.concurrent.Callable;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -72,6 +70,12 @@ public final class SendCommand implements Callable<Integer> {
       description = "Sends only the rows that have this in their site column.")
   @Nullable String onlySite;
 
+  @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description = "Counts a row as a repeat only if it was sent under this name.")
+  String source = "";
+
   // Lets an old recording be sent, although sites refuse events that are over an hour old. It is
   // off because it changes the events' times. Turn it on to try a rule, and never for live data.
   // The gain was not measured, and the journal has no entry on it.
@@ -109,10 +113,15 @@ public final class SendCommand implements Callable<Integer> {
               + " no events"
               + (onlySite == null ? "" : " of the site " + onlySite));
     }
-    List<List<String>> rows = new ArrayList<>(List.of(List.of("SITE", "SAVED")));
-    tally.saved.forEach((name, count) -> rows.add(List.of(name, "%,d".formatted(count))));
+    List<List<String>> rows = new ArrayList<>(List.of(List.of("SITE", "SAVED", "REPEATS")));
+    tally.saved.forEach(
+        (name, count) ->
+            rows.add(
+                List.of(name, "%,d".formatted(count), "%,d".formatted(tally.repeats.get(name)))));
     output.result(
-        Map.of("saved", tally.saved, "rejected", tally.rejected), () -> output.table(rows));
+        Map.of(
+            "saved", tally.saved, "repeats", Tally.sum(tally.repeats), "rejected", tally.rejected),
+        () -> output.table(rows));
     if (tally.rejected == 0) {
       return 0;
     } else if (rejects == null) {
@@ -127,21 +136,17 @@ public final class SendCommand implements Callable<Integer> {
   private void sendAll(Schema stream, FileForm form, Tally tally)
       throws IOException, InterruptedException {
     try {
-      long shiftMs = endNow ? shiftToNowMs(stream, form) : 0;
+      OptionalLong shiftMs =
+          endNow ? OptionalLong.of(shiftToNowMs(stream, form)) : OptionalLong.empty();
       RowMaker maker =
-          new RowMaker(new Sites(target, stream.name()), onlySite, shiftMs, rejects != null);
-      SentFiles sent =
-          endNow
-              ? SentFiles.none()
-              : SentFiles.ofUser(System.getenv(), rejects, output::note).withThoseOfFollowers();
+          new RowMaker(
+              new Sites(target, stream.name()), onlySite, source, shiftMs, rejects != null);
       for (Path file : files) {
         tally.begin(Lines.nameOf(file));
-        FolderLock turn = sent.turnToSend(file, startOf(file, stream, form));
-        try (turn;
-            EventFile rows = EventFile.open(open(file), stream, form, output::note);
+        try (EventFile rows = EventFile.open(open(file), stream, form, output::note);
+            RowIds ids = maker.idsForAFile();
             Progress progress = new Progress("send", sizeOf(file, rows) >> 20, " MB")) {
-          Shipment.Lookahead lookahead = visitor -> lookAhead(file, stream, form, maker, visitor);
-          send(rows, pathOf(file), lookahead, maker, sent, tally, progress);
+          send(rows, ids, maker, tally, progress);
         }
       }
     } catch (IOException | RuntimeException thrown) {
@@ -154,70 +159,26 @@ public final class SendCommand implements Callable<Integer> {
     }
   }
 
-  /** As in {@link Bookmark}, or 0 if it can't be known in advance. */
-  private static long startOf(Path file, Schema stream, FileForm form) throws IOException {
-    if (!Lines.isRereadable(file)) {
-      return 0;
-    }
-    try (EventFile rows = EventFile.open(Lines.open(file), stream, form, note -> {})) {
-      return FileStart.of(rows).fingerprint();
-    } catch (TraceException damaged) {
-      // It is told of when the file is read.
-      return 0;
-    }
-  }
-
   /** Negative if it is not known. */
   private static long sizeOf(Path file, EventFile rows) throws IOException {
     return Lines.isRereadable(file) && !rows.lines().isCompressed() ? Files.size(file) : -1;
   }
 
-  /** A pipe's name does not tell where its rows come from, so it shares a path with no other. */
-  private static String pathOf(Path file) {
-    return Lines.isRereadable(file) ? SentFiles.pathOf(file) : UUID.randomUUID().toString();
-  }
-
-  private void send(
-      EventFile rows,
-      String path,
-      Shipment.Lookahead lookahead,
-      RowMaker maker,
-      SentFiles sent,
-      Tally tally,
-      Progress progress)
+  private void send(EventFile rows, RowIds ids, RowMaker maker, Tally tally, Progress progress)
       throws IOException, InterruptedException {
     maker.checkHeader(rows);
-    String header = RowMaker.headerOf(rows);
-    FileTop top = new FileTop(maker.sites());
     Shipment shipment =
-        new Shipment(rows.lines().source(), maker.sites(), header, null, tally, output::note)
-            .remembering(sent, path, top);
-    shipment.allow(lookahead);
-    Map<Long, SentFiles.UnendedRow> unended = Map.of();
-    long rowBefore = 0;
+        new Shipment(new FileRoutes(maker, RowMaker.headerOf(rows), tally, output::note));
     for (long characters = 0; ; characters += rows.written().length() + 1) {
       progress.reach(characters >> 20);
       try {
         if (!rows.advance()) {
           break;
         }
-        Row row = maker.of(rows);
-        if (rows.hasTime() && top.add(rows)) {
-          unended = sent.unendedRowsOf(path, top.origin());
-        }
+        Row row = maker.of(rows, ids.next(rows));
         if (row != null) {
           noteIfUntimed(row, rows);
-          Optional<SentFiles.UnendedRow> cut =
-              SentFiles.UnendedRow.startOf(row, rowBefore, unended);
-          if (cut.isPresent()) {
-            shipment.addGrown(row, cut.get());
-          } else {
-            if (rows.lines().isInLastLine() && row.timed()) {
-              sent.onUnended(path, top.origin(), row, rowBefore);
-            }
-            shipment.add(row, row.fingerprint());
-          }
-          rowBefore = row.fingerprint();
+          shipment.add(row);
         }
       } catch (TraceException.BadRow bad) {
         if (rejects == null) {
@@ -227,26 +188,6 @@ public final class SendCommand implements Callable<Integer> {
       }
     }
     shipment.flush();
-  }
-
-  /** A pipe shows no rows, as they leave before it ends. */
-  private static void lookAhead(
-      Path file, Schema stream, FileForm form, RowMaker maker, Consumer<Row> visitor)
-      throws IOException {
-    if (!Lines.isRereadable(file)) {
-      return;
-    }
-    try (EventFile rows = EventFile.open(Lines.open(file), stream, form, note -> {})) {
-      while (FileStart.advanceToGoodRow(rows)) {
-        try {
-          Optional.ofNullable(maker.of(rows)).filter(Row::timed).ifPresent(visitor);
-        } catch (TraceException.BadRow bad) {
-          // It is told of when its turn comes.
-        }
-      }
-    } catch (TraceException damaged) {
-      // So is this, after the sound rows before it have left.
-    }
   }
 
   private void noteIfUntimed(Row row, EventFile rows) {
@@ -271,10 +212,8 @@ public final class SendCommand implements Callable<Integer> {
       Schema stream = awaitStream(form, onlySite == null ? form.site() : onlySite);
       streamName = stream.name();
       Sites sites = new Sites(target, stream.name());
-      RowMaker maker = new RowMaker(sites, onlySite, 0, true);
-      try (Courier courier =
-              new Courier(
-                  sites, ledger, new SharedLogs(sites, folder, rejects, output::note), output);
+      RowMaker maker = new RowMaker(sites, onlySite, source, OptionalLong.empty(), true);
+      try (Courier courier = new Courier(sites, ledger, output);
           FolderWatch watch =
               new FolderWatch(
                   folder,

@@ -2,12 +2,15 @@ package dev.insitu.cli.events;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Query;
 import dev.insitu.cli.client.Target;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Posts one stream's batches to sites. An empty name means whichever is at the given addresses. */
 final class Sites {
@@ -19,6 +22,7 @@ final class Sites {
   /** Names each site's last receipt, so that a site which has lost that batch notices. */
   private final Map<Nodes, String> seen = new HashMap<>();
 
+  private final Set<String> takingIds = new HashSet<>();
   private String lastToSave = "";
 
   Sites(Target target, String stream) {
@@ -55,9 +59,22 @@ final class Sites {
     savedUnder(site, "empty");
   }
 
-  /** Tells one cluster from another, as far as the options do. */
-  String addresses() {
-    return target.describe();
+  /** Whether the site drops the rows whose ids it knows, as all do from feature level 15 on. */
+  boolean takesIds(String site) throws IOException, InterruptedException {
+    if (!takingIds.contains(site)
+        && membersOf(site)
+            .get("/v1/streams/" + Nodes.segment(stream))
+            .path("row_ids")
+            .asBoolean()) {
+      takingIds.add(site);
+    }
+    return takingIds.contains(site);
+  }
+
+  /** The same, without trusting an earlier answer, which another member may have given. */
+  boolean stillTakesIds(String site) throws IOException, InterruptedException {
+    takingIds.remove(site);
+    return takesIds(site);
   }
 
   /** How many events the site has saved under a key. It asks with a body that is no batch. */
@@ -74,6 +91,14 @@ final class Sites {
 
   /** Returns the receipt. */
   JsonNode post(String site, String csv, String key) throws IOException, InterruptedException {
+    return post(site, csv, key, false);
+  }
+
+  /**
+   * @param skipsRejects whether the good rows are saved even if there are bad ones
+   */
+  JsonNode post(String site, String csv, String key, boolean skipsRejects)
+      throws IOException, InterruptedException {
     Nodes nodes = membersOf(site);
     List<String> headers =
         new ArrayList<>(List.of("Content-Type", "text/csv", "Idempotency-Key", key));
@@ -82,8 +107,11 @@ final class Sites {
     }
     // Rows that name no site must at least go where the first batch went.
     String meant = site.isEmpty() ? lastToSave : site;
-    String query = meant.isEmpty() ? "" : "?site=" + Nodes.segment(meant);
-    JsonNode receipt = nodes.call("POST", path() + query, csv, headers.toArray(String[]::new));
+    Query query =
+        Query.NONE
+            .with("site", meant.isEmpty() ? null : meant)
+            .with("rejects", skipsRejects ? "skip" : null);
+    JsonNode receipt = nodes.call("POST", query.on(path()), csv, headers.toArray(String[]::new));
     lastToSave = receipt.get("site").asText();
     if (receipt.has("seen")) {
       seen.put(nodes, receipt.get("seen").asText());

@@ -3,20 +3,16 @@ package dev.insitu.cli.events;
 import static java.nio.file.StandardOpenOption.APPEND;
 import static java.nio.file.StandardOpenOption.CREATE;
 
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.BufferedReader;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStreamReader;
-import java.io.OutputStreamWriter;
-import java.io.Writer;
+import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -27,6 +23,7 @@ final class Tally implements Shipment.Listener, Closeable {
   private static final int MOST_ROWS_NAMED = 10;
 
   final Map<String, Long> saved = new TreeMap<>();
+  final Map<String, Long> repeats = new TreeMap<>();
   long rejected;
 
   private final @Nullable Path folder;
@@ -34,10 +31,10 @@ final class Tally implements Shipment.Listener, Closeable {
   private final Set<Path> begun = new HashSet<>();
 
   /** What earlier runs have set aside under the present file's name. */
-  private final LongSet setAsideEarlier = new LongOpenHashSet();
+  private EqualRows setAsideEarlier = new EqualRows();
 
   private String source = "";
-  private @Nullable Writer aside;
+  private @Nullable OutputStream aside;
 
   /**
    * @param folder null if rejected rows are not kept
@@ -49,14 +46,37 @@ final class Tally implements Shipment.Listener, Closeable {
 
   void begin(String nextSource) throws IOException {
     close();
-    setAsideEarlier.clear();
+    setAsideEarlier = new EqualRows();
     source = nextSource;
   }
 
   @Override
-  public void onSaved(String site, long rows) {
-    // A run that was killed before its first receipt never learned the name of its site.
-    saved.merge(site, rows + Objects.requireNonNullElse(saved.remove(""), 0L), Long::sum);
+  public void onSaved(String site, long savedRows, long repeatedRows) {
+    saved.merge(site, savedRows, Long::sum);
+    repeats.merge(site, repeatedRows, Long::sum);
+  }
+
+  @Override
+  public boolean mayStop() {
+    return true;
+  }
+
+  /** A row that is ahead shows a wrong clock or zone, which spoils the others too. */
+  @Override
+  public void stopIfDue(Row row, Refusal refusal) {
+    if (refusal.line() < 2) {
+      throw new IllegalArgumentException(refusal.reason());
+    } else if (folder == null ? !refusal.isTooOld() : refusal.isAhead()) {
+      throw mistake(row, refusal.reason());
+    }
+  }
+
+  IllegalArgumentException mistake(Row row, String reason) {
+    return new IllegalArgumentException("%s, line %d: %s".formatted(source, row.line(), reason));
+  }
+
+  static long sum(Map<String, Long> bySite) {
+    return bySite.values().stream().mapToLong(n -> n).sum();
   }
 
   @Override
@@ -71,23 +91,29 @@ final class Tally implements Shipment.Listener, Closeable {
           try (BufferedReader earlier =
               new BufferedReader(
                   new InputStreamReader(Files.newInputStream(file), StandardCharsets.UTF_8))) {
-            earlier.lines().forEach(line -> setAsideEarlier.add(Fingerprints.of(line + "\n")));
+            for (String line; (line = earlier.readLine()) != null; ) {
+              isKnown(line + "\n");
+            }
           }
         }
-        aside =
-            new OutputStreamWriter(
-                Files.newOutputStream(file, CREATE, APPEND), StandardCharsets.UTF_8);
+        aside = Files.newOutputStream(file, CREATE, APPEND);
       }
       String line = reject.toLine();
-      if (!setAsideEarlier.contains(Fingerprints.of(line))) {
-        aside.write(line);
+      if (!isKnown(line)) {
+        // Each line is one write, so that a kill leaves none half done.
+        aside.write(line.getBytes(StandardCharsets.UTF_8));
       }
     }
   }
 
+  /** A line begins with its row's number, by which those of one run are nearly in order. */
+  private boolean isKnown(String line) throws IOException {
+    return setAsideEarlier.add(Fingerprints.of(line), line.split(",", 2)[0]) > 0;
+  }
+
   /** For whoever must decide what to send again. */
   String summary() {
-    return "%,d events were saved".formatted(saved.values().stream().mapToLong(n -> n).sum())
+    return "%,d events were saved, %,d rows were repeats".formatted(sum(saved), sum(repeats))
         + (rejected == 0
             ? ""
             : folder == null
@@ -97,6 +123,7 @@ final class Tally implements Shipment.Listener, Closeable {
 
   @Override
   public void close() throws IOException {
+    setAsideEarlier.close();
     if (aside != null) {
       aside.close();
       aside = null;

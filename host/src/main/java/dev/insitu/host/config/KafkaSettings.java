@@ -15,8 +15,17 @@ import java.util.regex.Pattern;
 public record KafkaSettings(Map<String, String> client, List<Source> sources, List<Sink> alerts) {
   private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
-  /** A topic of events, and the topic for its records that can't be saved. */
-  public record Source(String topic, String stream, String deadLetters) {}
+  /**
+   * A topic of events, and the topic for its records that can't be saved.
+   *
+   * @param rename the stream's names for the records' fields. An empty one leaves the field out.
+   */
+  public record Source(
+      String topic, String stream, String deadLetters, Map<String, String> rename) {
+    public Source(String topic, String stream, String deadLetters) {
+      this(topic, stream, deadLetters, Map.of());
+    }
+  }
 
   /** A topic of alerts. */
   public record Sink(String topic, AlertChoice choice) {}
@@ -50,12 +59,17 @@ public record KafkaSettings(Map<String, String> client, List<Source> sources, Li
     List<Source> sources = new ArrayList<>();
     List<String> topics = new ArrayList<>();
     for (Setting source : list.items()) {
-      source.allow("topic", "stream", "deadLetters");
+      source.allow("topic", "stream", "deadLetters", "rename");
+      Map<String, String> rename = new HashMap<>();
+      source
+          .find("rename")
+          .ifPresent(all -> all.fields().forEach((from, to) -> rename.put(from, to.textOrEmpty())));
       sources.add(
           new Source(
               topic(source.get("topic")),
               source.get("stream").text(),
-              topic(source.get("deadLetters"))));
+              topic(source.get("deadLetters")),
+              rename));
       topics.add(source.get("topic").text());
     }
     for (int i = 0; i < sources.size(); i++) {

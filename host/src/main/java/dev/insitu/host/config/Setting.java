@@ -107,9 +107,13 @@ final class Setting {
     return items;
   }
 
-  String text() {
+  String textOrEmpty() {
     expect(JsonToken.VALUE_STRING, "text", "put it in double quotes");
-    if (text.isBlank()) {
+    return text;
+  }
+
+  String text() {
+    if (textOrEmpty().isBlank()) {
       throw mistake(label + " is empty", "give it a value");
     }
     return text;

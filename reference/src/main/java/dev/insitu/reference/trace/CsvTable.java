@@ -8,8 +8,10 @@ import dev.insitu.ingest.CsvRow;
 import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
@@ -23,6 +25,8 @@ final class CsvTable implements Table {
   // A quote must be closed within so many characters. In a growing file, later rows wait for that.
   private static final int LONGEST_ROW = 300_000;
   private static final int LONGEST_AWAITED_ROW = 4_000;
+
+  private record Label(String text, int position) {}
 
   private final Lines lines;
   private final CsvLayout layout;
@@ -40,6 +44,8 @@ final class CsvTable implements Table {
   private List<String> names = List.of();
   private int[] positions = {};
   private @Nullable String headerFlaw;
+  private List<Label> labels = List.of();
+  private long headerLine;
 
   private boolean hasOtherColumns;
   private List<@Nullable String> cells = List.of();
@@ -63,7 +69,7 @@ final class CsvTable implements Table {
     headerCells = new ArrayList<>(hasHeader ? cells : form.columns());
     header.addAll(namesIn(headerCells));
     header.stream().filter(expected::contains).map(ColumnNames::plain).forEach(headerWords::add);
-    readBy(header);
+    readBy(headerCells);
     for (String column : expected) {
       if (header.indexOf(column) != header.lastIndexOf(column)) {
         throw mistake("the header has the column '" + column + "' twice");
@@ -81,8 +87,16 @@ final class CsvTable implements Table {
     return form.nameOf(cell.replace("\ufeff", ""));
   }
 
-  private void readBy(List<String> latest) {
+  private void readBy(List<@Nullable String> row) {
+    List<String> latest = namesIn(row);
     names = latest;
+    headerLine = line;
+    labels =
+        IntStream.range(0, latest.size())
+            .filter(position -> !form.timeColumns().contains(latest.get(position)))
+            .mapToObj(position -> labelAt(position, row.get(position)))
+            .sorted(Comparator.comparing(Label::text))
+            .toList();
     hasOtherColumns |= latest.stream().anyMatch(it -> !it.isEmpty() && !expected.contains(it));
     positions =
         latest.equals(header)
@@ -93,6 +107,12 @@ final class CsvTable implements Table {
             ? null
             : "the header on line %d has other columns than the first; put its rows in a file of their own"
                 .formatted(line);
+  }
+
+  /** Names that an option gives may change from run to run, so they are no part of a label. */
+  private Label labelAt(int position, @Nullable String cell) {
+    String name = hasHeader && cell != null ? Table.labelOf(cell.replace("\ufeff", "")) : "";
+    return new Label(name.isEmpty() ? "#" + position : name, position);
   }
 
   private List<String> expectedAmong(List<String> columns) {
@@ -140,17 +160,6 @@ final class CsvTable implements Table {
     return false;
   }
 
-  @Override
-  public boolean skipLine() {
-    Lines.Line next = lines.next();
-    if (next != null && mayBeHeader(next.text()) && split(next.text())) {
-      line = next.end().lines();
-      written = next.text();
-      takeAsHeader();
-    }
-    return next != null;
-  }
-
   /** Spares most rows a closer look, as they begin with a time or another number. */
   private boolean mayBeHeader(String row) {
     int first = row.startsWith("\"") ? 1 : 0;
@@ -164,7 +173,7 @@ final class CsvTable implements Table {
     boolean isHeader =
         mayBeHeader(written) && (cells.equals(headerCells) || (hasHeader && namesMostColumns()));
     if (isHeader) {
-      readBy(namesIn(new ArrayList<>(cells)));
+      readBy(new ArrayList<>(cells));
     }
     return isHeader;
   }
@@ -190,10 +199,14 @@ final class CsvTable implements Table {
 
   @Override
   public void forEachValue(BiConsumer<String, String> action) {
-    for (int position = 0; position < names.size(); position++) {
-      String cell = cellAt(position);
-      action.accept(names.get(position), cell == null ? "" : cell);
+    for (Label label : labels) {
+      action.accept(label.text(), Objects.requireNonNullElse(cellAt(label.position()), ""));
     }
+  }
+
+  @Override
+  public long headerLine() {
+    return headerLine;
   }
 
   @Override

@@ -78,7 +78,7 @@ public final class EventFile implements Closeable {
     table = Table.of(lines, form, expected, notes);
     List<String> header = table.header();
     leftOut = header.stream().filter(name -> !expected.contains(name)).toList();
-    expected.stream().filter(column -> !has(column)).forEach(this::refuseMisspellingOf);
+    expected.stream().filter(column -> !has(column)).forEach(this::checkLookalikesOf);
     columns.stream().filter(Schema.Column::isRequired).forEach(it -> require(it.name()));
     if (!form.timeColumns().equals(List.of("time"))) {
       form.timeColumns().forEach(this::require);
@@ -104,13 +104,29 @@ public final class EventFile implements Closeable {
     }
   }
 
-  private void refuseMisspellingOf(String column) {
+  private void checkLookalikesOf(String column) {
     for (String name : leftOut) {
-      // A file for one site needs no such column, and may well have one named "size".
-      if (!column.equals("site") && ColumnNames.isMisspelling(name, column)) {
+      if (isMeantFor(name, column)) {
         throw badHeader(misnamed(name, column));
       }
+      lookalike(name, column).ifPresent(notes);
     }
+  }
+
+  /** Whether a column that is left out surely stands for one that is missing. */
+  static boolean isMeantFor(String name, String column) {
+    return !column.equals("site")
+        && (ColumnNames.isSameWords(name, column)
+            || (column.equals("time") && ColumnNames.meansTime(name)));
+  }
+
+  /** A file for one site needs no such column, and may well have one named "size". */
+  static Optional<String> lookalike(String name, String column) {
+    return column.equals("site") || !ColumnNames.looksLike(name, column)
+        ? Optional.empty()
+        : Optional.of(
+            "warning: there is %s but no '%s'; if they are the same, say so with --rename"
+                .formatted(BadValue.quote(name), column));
   }
 
   static String misnamed(String name, String column) {
@@ -176,10 +192,9 @@ public final class EventFile implements Closeable {
     return found;
   }
 
-  /** Passes over one line that was read before, and tells whether there was one. */
-  public boolean skipLine() {
-    hasReadRow = true;
-    return table.skipLine();
+  /** The line of the nearest header above the row. */
+  public long headerLine() {
+    return table.headerLine();
   }
 
   /** The number of lines above the header. */
@@ -204,19 +219,24 @@ public final class EventFile implements Closeable {
   }
 
   /**
-   * The row's values under their names, apart from its time. It depends neither on the stream's
-   * columns, nor on the order, quotes and separators with which the file was saved.
+   * The row's time and all its values as written. It depends neither on the stream's columns, nor
+   * on the order, quotes and separators with which the file was saved.
    */
   public String content() {
-    List<String> named = new ArrayList<>();
+    StringBuilder content = new StringBuilder(256);
+    appendCounted(content, timeText());
     table.forEachValue(
-        (name, value) -> {
-          if (!value.isEmpty() && !form.timeColumns().contains(name)) {
-            named.add(ColumnNames.plain(name) + " " + value.length() + " " + value);
+        (label, value) -> {
+          if (!value.isEmpty()) {
+            appendCounted(content, label);
+            appendCounted(content, value);
           }
         });
-    named.sort(null);
-    return String.join(" ", named);
+    return content.toString();
+  }
+
+  private static void appendCounted(StringBuilder to, String text) {
+    to.append(text.length()).append(' ').append(text);
   }
 
   /** Dating all events by their arrival would squeeze days into one window. */
@@ -247,7 +267,8 @@ public final class EventFile implements Closeable {
     return !timeText().isEmpty();
   }
 
-  private String timeText() {
+  /** Empty if the row has no time. */
+  public String timeText() {
     String text = field(timeFields[0]).strip();
     for (int i = 1; i < timeFields.length; i++) {
       text = (text + " " + field(timeFields[i]).strip()).strip();

@@ -5,8 +5,8 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import dev.insitu.ingest.BadValue;
-import dev.insitu.ingest.ColumnNames;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,7 +31,10 @@ final class JsonTable implements Table {
   private final @Nullable JsonToken[] kinds;
   private final Map<String, String> others = new LinkedHashMap<>();
   private final Set<String> noted = new HashSet<>();
-  private final Set<String> otherNulls = new HashSet<>();
+
+  /** The row's values but its time, under the names that the file has. */
+  private final List<Map.Entry<String, String>> fields = new ArrayList<>();
+
   private boolean hasOtherColumns;
   private String written = "";
 
@@ -60,16 +63,16 @@ final class JsonTable implements Table {
   }
 
   @Override
-  public boolean skipLine() {
-    return lines.next() != null;
+  public void forEachValue(BiConsumer<String, String> action) {
+    fields.stream()
+        .map(field -> Map.entry(Table.labelOf(field.getKey()), field.getValue()))
+        .sorted(Map.Entry.comparingByKey())
+        .forEach(field -> action.accept(field.getKey(), field.getValue()));
   }
 
   @Override
-  public void forEachValue(BiConsumer<String, String> action) {
-    for (int position = 0; position < cells.length; position++) {
-      action.accept(expected.get(position), field(position));
-    }
-    others.forEach((name, value) -> action.accept(name, otherNulls.contains(name) ? "" : value));
+  public long headerLine() {
+    return 0;
   }
 
   @Override
@@ -81,7 +84,7 @@ final class JsonTable implements Table {
     Arrays.fill(cells, null);
     Arrays.fill(kinds, null);
     others.clear();
-    otherNulls.clear();
+    fields.clear();
     try (JsonParser json = JSON.createParser(text)) {
       if (json.nextToken() != JsonToken.START_OBJECT) {
         throw mistake("each line must be one JSON object");
@@ -99,20 +102,21 @@ final class JsonTable implements Table {
   }
 
   private void readField(JsonParser json, String text) throws IOException {
-    String name = form.nameOf(json.currentName());
+    String given = json.currentName();
+    String name = form.nameOf(given);
     JsonToken kind = json.nextToken();
     String value = json.getText();
     if (kind.isStructStart()) {
       int start = (int) json.currentTokenLocation().getCharOffset();
       value = text.substring(start, (int) json.skipChildren().currentLocation().getCharOffset());
     }
+    if (kind != JsonToken.VALUE_NULL && !form.timeColumns().contains(name)) {
+      fields.add(Map.entry(given, value));
+    }
     int position = expected.indexOf(name);
     if (position < 0) {
       others.put(name, value);
       hasOtherColumns = true;
-      if (kind == JsonToken.VALUE_NULL) {
-        otherNulls.add(name);
-      }
     } else if (kinds[position] != null) {
       throw mistake(name + " is given twice");
     } else if (kind == JsonToken.START_ARRAY) {
@@ -124,16 +128,20 @@ final class JsonTable implements Table {
   }
 
   private void leaveOut(String name, String value) {
+    boolean isNew = noted.size() < MOST_NAMES_NOTED && !noted.contains(name);
     for (int position = 0; position < kinds.length; position++) {
       String column = expected.get(position);
-      if (kinds[position] == null
-          && !column.equals("site")
-          && (ColumnNames.isMisspelling(name, column)
-              || (form.timeColumns().contains(column) && TimeColumn.seemsTime(name, value)))) {
+      if (kinds[position] != null) {
+        continue;
+      } else if (EventFile.isMeantFor(name, column)
+          || (form.timeColumns().contains(column) && TimeColumn.seemsTime(name, value))) {
         throw mistake("the row has " + EventFile.misnamed(name, column));
+      } else if (isNew) {
+        EventFile.lookalike(name, column).ifPresent(notes);
       }
     }
-    if (noted.size() < MOST_NAMES_NOTED && noted.add(name)) {
+    if (isNew) {
+      noted.add(name);
       notes.accept("left out, as the stream has no such column: " + BadValue.quote(name));
     }
   }

@@ -1,5 +1,6 @@
 package dev.insitu.reference.trace;
 
+import dev.insitu.ingest.ColumnNames;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
@@ -32,11 +33,20 @@ interface Table {
   /** Moves to the next row, if there is one. */
   boolean advance();
 
-  /** Passes over one line that was read before, and tells whether there was one. */
-  boolean skipLine();
-
-  /** Gives the name and text of each of the row's values, whether or not it is expected. */
+  /**
+   * Gives each of the row's values but its time, expected or not, in the order of their labels.
+   * Sites store digests of these, so neither labels nor order may ever change.
+   */
   void forEachValue(BiConsumer<String, String> action);
+
+  /** What stands for a column's name as the file has it, however that is spelt. */
+  static String labelOf(String written) {
+    String plain = ColumnNames.plain(written);
+    return plain.isEmpty() ? written.strip() : plain;
+  }
+
+  /** The line of the header by which the row is read. */
+  long headerLine();
 
   /** Whether a column that is not expected has been met. */
   boolean hasOtherColumns();

@@ -11,7 +11,7 @@ public sealed class TraceException extends IllegalArgumentException {
     }
   }
 
-  TraceException(String source, long line, String reason) {
+  public TraceException(String source, long line, String reason) {
     super(source + ", line " + line + ": " + reason);
     this.reason = reason;
   }
