@@ -40,21 +40,28 @@ public final class AlertTail {
    */
   public static long resumeAt(CoordinatorApi coordinator, long position, long newestDeliveredMs)
       throws ExecutionException, InterruptedException {
+    long offset = firstRaisedAfter(coordinator, newestDeliveredMs, position);
+    if (offset < position) {
+      LOG.error(
+          "The alert log has gone back in time, so a connector goes back from offset {} to {}",
+          position,
+          offset);
+    }
+    return offset;
+  }
+
+  /** The offset of the first such record, but at most the position. */
+  static long firstRaisedAfter(CoordinatorApi coordinator, long timeMs, long position)
+      throws ExecutionException, InterruptedException {
     long low = Math.min(position, coordinator.firstOffset());
     long high = Math.min(position, coordinator.nextOffset());
     for (long probe = high - 1; low < high; probe = (low + high) >>> 1) {
       List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, probe, 1, 0).get().items();
-      if (found.isEmpty() || found.get(0).record().raisedAtMs() > newestDeliveredMs) {
+      if (found.isEmpty() || found.get(0).record().raisedAtMs() > timeMs) {
         high = probe;
       } else {
         low = probe + 1;
       }
-    }
-    if (low < position) {
-      LOG.error(
-          "The alert log has gone back in time, so a connector goes back from offset {} to {}",
-          position,
-          low);
     }
     return low;
   }

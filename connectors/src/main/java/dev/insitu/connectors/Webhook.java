@@ -1,5 +1,7 @@
 package dev.insitu.connectors;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
@@ -10,8 +12,10 @@ import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.WebhookSettings;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import java.io.IOException;
+import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.List;
 import java.util.NavigableSet;
@@ -19,6 +23,8 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -32,7 +38,13 @@ public final class Webhook implements Connector {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
   private static final int PAGE = 100;
   private static final int CONFLICT = 409;
+  private static final int BAD_GATEWAY = 502;
+  private static final int GATEWAY_TIMEOUT = 504;
   private static final long NOT_RESUMED = -1;
+
+  /** What the attributes of a CloudEvent may not have, while a key may. */
+  private static final Pattern FORBIDDEN =
+      Pattern.compile("[\\p{Cc}\\p{IsNoncharacter_Code_Point}]");
 
   /** The answers that blame the record. Any other failure is the receiver's, and all must wait. */
   private static final Set<Integer> REFUSALS = Set.of(400, CONFLICT, 413, 422);
@@ -41,8 +53,7 @@ public final class Webhook implements Connector {
   private static final int MOST_SET_ASIDE = 100_000;
 
   /**
-   * So many records may be accepted before the log knows of it. They are what a failover repeats,
-   * and a receiver that answers a repeat with 409 leaves it set aside.
+   * So many records may be accepted before the log knows of it. They are what a failover repeats.
    */
   private static final int MOST_UNNOTED = 64;
 
@@ -51,6 +62,11 @@ public final class Webhook implements Connector {
     CompletableFuture<Long> posted();
 
     CompletableFuture<?> notePosted(long count);
+
+    /** Whether anything was ever noted. */
+    default CompletableFuture<Boolean> hasBegun() {
+      return posted().thenApply(count -> count > 0);
+    }
 
     /** The offsets among them that were set aside. */
     default CompletableFuture<List<Long>> refused() {
@@ -66,6 +82,8 @@ public final class Webhook implements Connector {
   private final WebhookSettings settings;
   private final CoordinatorApi coordinator;
   private final Progress progress;
+  private final RefusedRepeats repeats;
+  private final long setAtMonotonicMs;
   private final RecordJson json;
   private final WebhookClient client;
 
@@ -84,6 +102,12 @@ public final class Webhook implements Connector {
   /** Another node may have posted the records before this offset, and not have noted it. */
   private long repeatsUntil = NOT_RESUMED;
 
+  /** How many more of those records it may have posted. */
+  private int repeatsLeft;
+
+  /** The last record that this node has posted without learning whether it was taken. */
+  private long unanswered = -1;
+
   /** How often in a row the record at the offset has been refused. */
   private int refusals;
 
@@ -94,10 +118,18 @@ public final class Webhook implements Connector {
 
   private long retryAsideMs = Time.MIN_TIME;
 
-  public Webhook(WebhookSettings settings, CoordinatorApi coordinator, Progress progress) {
+  /**
+   * @param progressByName gives what is kept under a name. No webhook's own name has a colon.
+   */
+  public Webhook(
+      WebhookSettings settings,
+      CoordinatorApi coordinator,
+      Function<String, Progress> progressByName) {
     this.settings = settings;
     this.coordinator = coordinator;
-    this.progress = progress;
+    this.progress = progressByName.apply(settings.name());
+    this.repeats = new RefusedRepeats(progressByName.apply("repeats:" + settings.name()));
+    this.setAtMonotonicMs = coordinator.monotonicMs();
     this.client = new WebhookClient(settings);
     this.json = new RecordJson(coordinator);
   }
@@ -167,19 +199,42 @@ public final class Webhook implements Connector {
   }
 
   private long waitingSinceMs() {
-    return setAside.isEmpty() ? Time.MAX_TIME : oldestAsideMs;
+    return firstOwed() < 0 ? Time.MAX_TIME : oldestAsideMs;
+  }
+
+  /** The first of those set aside that the receiver surely lacks, or -1. */
+  private long firstOwed() {
+    return setAside.stream().filter(it -> !repeats.has(it)).findFirst().orElse(-1L);
+  }
+
+  /**
+   * A webhook was set when its node started. But 0.7.0 notes nothing of one that has yet to deliver
+   * a record, so only from level 15 on does the lack of a note show that one is new.
+   */
+  private long startOffset() throws IOException, ExecutionException, InterruptedException {
+    if (settings.fromOldest() || coordinator.featureLevel().compareTo(FeatureLevel.V15) < 0) {
+      return coordinator.firstOffset();
+    }
+    long nowMs =
+        coordinator
+            .coordinatorsTimeMs()
+            .orElseThrow(() -> new IOException("cluster time is not known yet"));
+    long setAtMs = nowMs - (coordinator.monotonicMs() - setAtMonotonicMs);
+    return AlertTail.firstRaisedAfter(coordinator, setAtMs, coordinator.nextOffset());
   }
 
   /** Goes on from the log's note, if another node has come further. */
-  private void resume() throws ExecutionException, InterruptedException {
+  private void resume() throws IOException, ExecutionException, InterruptedException {
+    boolean isNew = !progress.hasBegun().get();
+    if (isNew) {
+      progress.notePosted(startOffset(), List.of()).get();
+    }
     long count = progress.posted().get();
     List<Long> refused = progress.refused().get().stream().filter(it -> it < count).toList();
-    if (count == 0 && repeatsUntil == NOT_RESUMED) {
-      // A new webhook is owed nothing that retention removed before it began.
-      offset = coordinator.firstOffset();
-    }
     if (count > offset || repeatsUntil == NOT_RESUMED) {
-      repeatsUntil = coordinator.nextOffset();
+      repeatsUntil = isNew ? 0 : coordinator.nextOffset();
+      repeatsLeft = MOST_UNNOTED + 1;
+      repeats.load();
     }
     if (count > offset) {
       offset = count;
@@ -198,23 +253,34 @@ public final class Webhook implements Connector {
    * Returns whether the record was accepted, and else it is set aside. After a failure, the offset
    * says whether it is.
    */
-  private boolean deliver(AlertPage.Item item) throws IOException {
+  private boolean deliver(AlertPage.Item item)
+      throws IOException, ExecutionException, InterruptedException {
     while (true) {
+      long unansweredBefore = unanswered;
+      unanswered = item.offset();
       int status = post(item);
+      // A gateway may give up on a receiver that goes on to take the record.
+      unanswered =
+          status == BAD_GATEWAY || status == GATEWAY_TIMEOUT ? unanswered : unansweredBefore;
       refusals = REFUSALS.contains(status) ? refusals + 1 : 0;
       if (isAccepted(status)) {
         repeatsUntil = 0;
         unnoted++;
         return true;
       }
-      boolean mayBeRepeat = status == CONFLICT && item.offset() < repeatsUntil;
+      boolean mayBeRepeat =
+          status == CONFLICT && (item.offset() < repeatsUntil || item.offset() == unanswered);
       boolean hasRoom = setAside.size() < MOST_SET_ASIDE;
       boolean givesWay = hasRoom && refusals >= REFUSALS_TO_SET_ASIDE;
-      if (givesWay) {
+      if (givesWay && mayBeRepeat && (item.offset() == unanswered || repeatsLeft-- > 0)) {
+        repeats.add(offset, setAside);
+      } else if (givesWay) {
         LOG.error(
             "The webhook keeps answering {} to the record at offset {}. It is posted again and again, but later ones no longer wait for it",
             status,
             offset);
+      }
+      if (givesWay) {
         setAside.add(offset++);
         refusals = 0;
       }
@@ -264,13 +330,18 @@ public final class Webhook implements Connector {
       setAside.remove(refused);
       return false;
     }
-    if (!found.isEmpty() && refused == setAside.first()) {
+    if (!found.isEmpty() && refused == firstOwed()) {
       oldestAsideMs = found.get(0).record().raisedAtMs();
     }
     return !found.isEmpty()
         && (!AlertTail.isChosen(found.get(0), settings.choice(), coordinator)
-            || isAccepted(post(found.get(0))))
+            || isSettledBy(post(found.get(0)), refused))
         && setAside.remove(refused);
+  }
+
+  private boolean isSettledBy(int status, long refused) {
+    return isAccepted(status)
+        || repeats.isConfirmed(refused, status == CONFLICT, coordinator.monotonicMs());
   }
 
   /** A 409 may mean "I have it", but just as well "not now". */
@@ -283,10 +354,14 @@ public final class Webhook implements Connector {
     ObjectNode event =
         JsonNodeFactory.instance.objectNode().put("specversion", "1.0").put("source", "/insitu");
     if (record instanceof Command.Alert alert) {
+      String id =
+          FORBIDDEN
+              .matcher(alert.id())
+              .replaceAll(found -> URLEncoder.encode(found.group(), UTF_8));
       event
           .put("type", alert.revision() ? "dev.insitu.revision" : "dev.insitu.alert")
-          .put("id", alert.revision() ? alert.id() + "/revision/" + offset : alert.id())
-          .put("subject", alert.id())
+          .put("id", alert.revision() ? id + "/revision/" + offset : id)
+          .put("subject", id)
           .put("time", Instant.ofEpochMilli(alert.raisedAtMs()).toString());
     } else if (record instanceof Command.Gap gap) {
       event

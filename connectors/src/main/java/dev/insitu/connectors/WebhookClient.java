@@ -6,23 +6,30 @@ import dev.insitu.host.config.WebhookSettings;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import org.apache.hc.client5.http.HttpRequestRetryStrategy;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.RequestConfig;
+import org.apache.hc.client5.http.impl.DefaultHttpRequestRetryStrategy;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
+import org.apache.hc.client5.http.protocol.HttpClientContext;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentLengthStrategy;
 import org.apache.hc.core5.http.ContentType;
 import org.apache.hc.core5.http.Header;
 import org.apache.hc.core5.http.HttpMessage;
+import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.io.entity.StringEntity;
 import org.apache.hc.core5.io.Closer;
 import org.apache.hc.core5.net.URIAuthority;
+import org.apache.hc.core5.util.TimeValue;
 
 /** Posts CloudEvents to one receiver, and tells the status of each answer. */
 final class WebhookClient {
@@ -32,6 +39,12 @@ final class WebhookClient {
   /** By default an endless head would fill the heap. */
   private static final Http1Config HEAD_LIMITS =
       Http1Config.custom().setMaxLineLength(32 << 10).setMaxHeaderCount(200).build();
+
+  private static final HttpRequestRetryStrategy RETRY_AFTER =
+      new DefaultHttpRequestRetryStrategy(0, TimeValue.ZERO_MILLISECONDS);
+
+  /** A receiver's slip must not hold up alerts for days. */
+  private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
 
   private final WebhookSettings settings;
   private final CloseableHttpClient http =
@@ -53,11 +66,16 @@ final class WebhookClient {
           .disableContentCompression()
           .build();
 
+  private long resumeNanos = System.nanoTime();
+
   WebhookClient(WebhookSettings settings) {
     this.settings = settings;
   }
 
   int post(String event) throws IOException {
+    if (System.nanoTime() - resumeNanos < 0) {
+      throw new IOException(settings + " has asked for a pause with Retry-After");
+    }
     try {
       return postOnce(event);
     } catch (NoHttpResponseException | SocketException closed) {
@@ -73,6 +91,11 @@ final class WebhookClient {
         new URIAuthority(request.getAuthority().getHostName(), request.getAuthority().getPort()));
     request.setEntity(new StringEntity(event, CLOUD_EVENT));
     settings.token().ifPresent(token -> request.setHeader("Authorization", "Bearer " + token));
+    String user = settings.url().getUserInfo();
+    if (user != null && settings.token().isEmpty()) {
+      byte[] pair = (user.contains(":") ? user : user + ":").getBytes(StandardCharsets.UTF_8);
+      request.setHeader("Authorization", "Basic " + Base64.getEncoder().encodeToString(pair));
+    }
     ClassicHttpResponse answer;
     CompletableFuture<Boolean> deadline = cancelAfter(request, Connector.TIMEOUT_MS);
     try {
@@ -85,6 +108,13 @@ final class WebhookClient {
     // A body is never read, so its connection is closed. One without a body is kept.
     request.cancel();
     Closer.closeQuietly(answer);
+    if (answer.getCode() == HttpStatus.SC_TOO_MANY_REQUESTS
+        || answer.getCode() == HttpStatus.SC_SERVICE_UNAVAILABLE) {
+      long askedMs =
+          RETRY_AFTER.getRetryInterval(answer, 1, HttpClientContext.create()).toMilliseconds();
+      resumeNanos =
+          System.nanoTime() + MILLISECONDS.toNanos(Math.min(askedMs, LONGEST_PAUSE.toMillis()));
+    }
     return answer.getCode();
   }
 

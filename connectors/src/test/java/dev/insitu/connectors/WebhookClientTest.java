@@ -28,6 +28,8 @@ class WebhookClientTest {
   private final ServerSocket server = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
   private final List<String> received = new CopyOnWriteArrayList<>();
 
+  private final List<String> heads = new CopyOnWriteArrayList<>();
+
   WebhookClientTest() throws IOException {}
 
   @AfterEach
@@ -67,10 +69,21 @@ class WebhookClientTest {
     assertThatThrownBy(() -> client.post("event\n")).hasMessageContaining("did not answer in time");
   }
 
+  @Test
+  void theUserOfTheUrlIsPresentedAndAPauseIsKept() throws Exception {
+    WebhookClient client = clientOf("HTTP/1.1 429 Busy|Retry-After: 60|Content-Length: 0||", false);
+
+    assertThat(client.post("event\n")).isEqualTo(429);
+    assertThatThrownBy(() -> client.post("event\n")).hasMessageContaining("Retry-After");
+    assertThat(received).hasSize(1);
+    assertThat(heads).contains("Authorization: Basic dXNlcjo=");
+  }
+
   private WebhookClient clientOf(String answer, boolean closes) {
     new Thread(() -> serve(answer.replace("|", "\r\n"), closes)).start();
     URI url = URI.create("http://user@127.0.0.1:" + server.getLocalPort());
-    return new WebhookClient(new WebhookSettings(url, Optional.empty(), "", AlertChoice.ALL));
+    return new WebhookClient(
+        new WebhookSettings(url, Optional.empty(), "", AlertChoice.ALL, false));
   }
 
   /** One that closes does so as late as it can: when the next post begins. */
@@ -80,6 +93,7 @@ class WebhookClientTest {
         var lines = new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII));
         boolean done = false;
         for (String line = lines.readLine(); line != null && !done; line = lines.readLine()) {
+          heads.add(line);
           if (line.startsWith("event")) {
             received.add(line);
             socket.getOutputStream().write(answer.getBytes(US_ASCII));

@@ -10,9 +10,9 @@ import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.FakeCoordinator;
 import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.WebhookSettings;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Severity;
-import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -21,6 +21,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -32,7 +33,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A webhook against a receiver that refuses some of four records. */
 class WebhookTest implements Webhook.Progress, Connector.Assignment {
@@ -41,6 +41,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private final FakeCoordinator coordinator = new FakeCoordinator();
   private final List<String> losses = new ArrayList<>();
   private final List<Long> notes = new ArrayList<>();
+  private final long startMs = coordinator.monotonicMs;
   private long firstOffset;
   private long unusedOffset = -1;
   private int failures;
@@ -53,6 +54,9 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private long msPerPost = Connector.TIMEOUT_MS;
   private boolean logAnswersOnlyWhenAwaited;
   private List<Long> refused = List.of();
+  private boolean fromOldest = true;
+  private FeatureLevel level = FeatureLevel.NEWEST;
+  private final Webhook.Progress keptRepeats = new KeptProgress();
   private int checks = CHECKS;
   private int checksLeft;
   private long reachedMs;
@@ -135,7 +139,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   void aSlowReceiversProgressIsNotedWithinAPage() throws Exception {
     run(webhook());
 
-    assertThat(notes).containsExactly(1L, 2L, 3L, 4L);
+    assertThat(notes).containsExactly(0L, 1L, 2L, 3L, 4L);
   }
 
   @Test
@@ -224,13 +228,91 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "409 may also mean that the record is not taken",
-      withExceptions = KnownBug.class)
-  void repeatsThatGet409AreNoLag() throws Exception {
+  void repeatsThatGet409AreNoLagAndCountAsDeliveredAfterAnHour() throws Exception {
     failOverWithRefusedRepeats(3);
+    assertThat(reachedMs).isEqualTo(Long.MAX_VALUE);
+    Webhook successor = webhook();
+    run(successor);
+    assertThat(reachedMs).isEqualTo(Long.MAX_VALUE);
+    assertThat(refused).hasSize(3);
 
-    KnownBug.breaks(() -> assertThat(reachedMs).isEqualTo(Long.MAX_VALUE));
+    coordinator.monotonicMs += 3_600_000;
+    run(successor);
+    assertThat(refused).isEmpty();
+  }
+
+  @Test
+  void aRecordThatGets409AndWasNeverPostedBeforeStaysOwed() throws Exception {
+    statusOfOffset = offset -> offset == 0 ? 409 : 200;
+    run(webhook());
+    Webhook successor = webhook();
+    run(successor);
+    coordinator.monotonicMs += 3_600_000;
+    run(successor);
+
+    assertThat(refused).containsExactly(0L);
+    assertThat(reachedMs).isEqualTo(3);
+  }
+
+  @Test
+  void aRecordThatGets409AfterAGatewayHasGivenUpIsNoLag() throws Exception {
+    AtomicInteger tries = new AtomicInteger();
+    statusOfOffset = offset -> offset != 1 ? 200 : tries.incrementAndGet() == 1 ? 504 : 409;
+    run(webhook());
+
+    assertThat(accepted).containsExactly(0, 2, 3);
+    assertThat(reachedMs).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void aNewWebhookGetsWhatIsRaisedAfterItWasSetAlsoThroughAFailover() throws Exception {
+    fromOldest = false;
+    Webhook first = webhook();
+    coordinator.publish(List.of(new Command.Gap("s0", 1, 2, 101)));
+    statusOfOffset = offset -> 503;
+    run(first);
+    statusOfOffset = offset -> 200;
+    run(webhook());
+
+    assertThat(accepted).containsExactly(4);
+  }
+
+  @Test
+  void oneThatHadDeliveredNothingBeforeTheUpgradeKeepsItsPlace() throws Exception {
+    fromOldest = false;
+    level = FeatureLevel.V14;
+    statusOfOffset = offset -> 503;
+    run(webhook());
+    level = FeatureLevel.V15;
+    statusOfOffset = offset -> 200;
+    run(webhook());
+
+    assertThat(accepted).containsExactly(0, 1, 2, 3);
+  }
+
+  private static final class KeptProgress implements Webhook.Progress {
+    private Command.Posted note = new Command.Posted(0, List.of());
+
+    @Override
+    public CompletableFuture<Long> posted() {
+      return completedFuture(note.count());
+    }
+
+    @Override
+    public CompletableFuture<List<Long>> refused() {
+      return completedFuture(note.refused());
+    }
+
+    @Override
+    public CompletableFuture<?> notePosted(long count) {
+      return notePosted(count, List.of());
+    }
+
+    @Override
+    public CompletableFuture<?> notePosted(long count, List<Long> refused) {
+      note = new Command.Posted(count, refused);
+      return completedFuture(note);
+    }
   }
 
   /** Posts so fast that no five seconds pass before its turn ends. */
@@ -246,6 +328,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     coordinator.publish(Collections.nCopies(repeats - 3, new Command.Gap("s0", 1, 2, 3)));
     statusOfOffset = offset -> offset < repeats || accepted.contains(offset) ? 409 : 200;
     checks = 2 * repeats + CHECKS;
+    notes.add(0L);
     run(webhook());
 
     assertThat(accepted).containsExactly(repeats);
@@ -254,7 +337,10 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
 
   private Webhook webhook() {
     URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
-    return new Webhook(new WebhookSettings(url, Optional.empty(), "", choice), log(), this);
+    return new Webhook(
+        new WebhookSettings(url, Optional.empty(), "", choice, fromOldest),
+        log(),
+        name -> name.isEmpty() ? this : keptRepeats);
   }
 
   /** The coordinator, less the records that retention or a restore has removed. */
@@ -265,9 +351,12 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
           if (method.getName().equals("records") && arguments[1].equals(unusedOffset)) {
             arguments[1] = unusedOffset + 1;
           }
-          return method.getName().equals("firstOffset")
-              ? firstOffset
-              : TrimmedFetches.call(coordinator, method, arguments);
+          return switch (method.getName()) {
+            case "firstOffset" -> firstOffset;
+            case "featureLevel" -> level;
+            case "coordinatorsTimeMs" -> OptionalLong.of(100 + coordinator.monotonicMs - startMs);
+            default -> TrimmedFetches.call(coordinator, method, arguments);
+          };
         });
   }
 
@@ -291,6 +380,11 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     }
     exchange.sendResponseHeaders(status, -1);
     exchange.close();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> hasBegun() {
+    return completedFuture(posted > 0 || !notes.isEmpty());
   }
 
   @Override

@@ -54,6 +54,11 @@ public final class WebhookHandler implements StateHandler {
     return new Command.Posted(note.getCount(), note.getRefusedList());
   }
 
+  /** Whether the webhook has noted any progress, if only that it stands at the start. */
+  public boolean knows(String webhook) {
+    return (webhook.isEmpty() ? unnamed.get(StateMap.LATEST) : named.get(webhook)) != null;
+  }
+
   private void noteUnnamed(Batch batch, Command.Posted progress) {
     if (progress.count() >= postedTo("").count()) {
       unnamed.put(batch, StateMap.LATEST, progress);

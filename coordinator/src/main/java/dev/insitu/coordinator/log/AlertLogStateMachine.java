@@ -265,6 +265,10 @@ public final class AlertLogStateMachine {
     return webhook.postedTo(name);
   }
 
+  public boolean knowsWebhook(String name) {
+    return webhook.knows(name);
+  }
+
   public AuditTrail audit() {
     return audit;
   }

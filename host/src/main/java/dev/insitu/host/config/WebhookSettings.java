@@ -11,17 +11,23 @@ import java.util.Optional;
  *
  * @param name what its progress is kept under. It is empty for the setting {@code webhook}.
  * @param token what it presents there as {@code Authorization: Bearer}
+ * @param fromOldest whether it also gets the records that were raised before it was set
  */
-public record WebhookSettings(URI url, Optional<String> token, String name, AlertChoice choice) {
+public record WebhookSettings(
+    URI url, Optional<String> token, String name, AlertChoice choice, boolean fromOldest) {
   /** Reads a node's {@code webhook} and its {@code webhooks}. */
   static List<WebhookSettings> readAll(Setting node, boolean coordinator) {
     List<WebhookSettings> all = new ArrayList<>();
     node.find("webhook")
         .ifPresent(
             one ->
-                all.add(read(one.allow("url", "token", "rules", "minSeverity"), "", coordinator)));
+                all.add(
+                    read(
+                        one.allow("url", "token", "rules", "minSeverity", "from"),
+                        "",
+                        coordinator)));
     for (Setting item : node.find("webhooks").map(Setting::items).orElse(List.of())) {
-      Setting name = item.allow("name", "url", "token", "rules", "minSeverity").get("name");
+      Setting name = item.allow("name", "url", "token", "rules", "minSeverity", "from").get("name");
       if (!name.text().matches("[\\w-]{1,64}")) {
         throw name.mistake(
             "this is no webhook's name", "use up to 64 letters, digits, '_' and '-'");
@@ -42,7 +48,15 @@ public record WebhookSettings(URI url, Optional<String> token, String name, Aler
         url(setting.get("url")),
         setting.find("token").map(WebhookSettings::token),
         name,
-        AlertChoice.read(setting));
+        AlertChoice.read(setting),
+        setting.find("from").map(WebhookSettings::isOldest).orElse(false));
+  }
+
+  private static boolean isOldest(Setting from) {
+    if (!from.text().matches("oldest|now")) {
+      throw from.mistake("this is no place to start", "write oldest or now");
+    }
+    return from.text().equals("oldest");
   }
 
   private static URI url(Setting setting) {

@@ -17,6 +17,11 @@ record WebhookProgress(
     Function<Command, CompletableFuture<?>> append)
     implements Webhook.Progress {
   @Override
+  public CompletableFuture<Boolean> hasBegun() {
+    return runtime.askUpToDate(() -> state.knowsWebhook(name));
+  }
+
+  @Override
   public CompletableFuture<Long> posted() {
     return runtime.askUpToDate(() -> state.postedTo(name).count());
   }

@@ -245,7 +245,7 @@ final class CoordinatorService implements CoordinatorApi {
     }
     connections
         .webhooks()
-        .forEach(it -> connectors.add(new Webhook(it, this, logService.progressOf(it.name()))));
+        .forEach(it -> connectors.add(new Webhook(it, this, logService::progressOf)));
     return connectors;
   }
 
