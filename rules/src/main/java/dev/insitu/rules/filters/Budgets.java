@@ -6,7 +6,7 @@ import dev.insitu.rules.probability.Threshold;
 
 /**
  * The least mean μ that a total S can have if it reaches its need n with probability θ. Every
- * result errs downward. The proofs are in docs/rules.md.
+ * result errs downward. The proofs are in docs/filters.md.
  */
 final class Budgets {
   private static final double ROUNDING = 1e-9;
