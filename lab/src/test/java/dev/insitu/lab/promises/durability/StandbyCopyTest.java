@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -211,6 +212,7 @@ class StandbyCopyTest {
 
   /** The pieces are so small that the copy takes many seconds, during which the phones call on. */
   @ParameterizedTest
+  @Tag("slow")
   @CsvSource({"nobody, 0", "owner, 1000", "owner, 4000", "taker, 2000", "link, 2000", "site, 2000"})
   void aFailureInMidCopyLosesNoMatch(String victim, int afterMs) {
     begin(
