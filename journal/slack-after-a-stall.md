@@ -13,7 +13,7 @@ This is open.
 
 A site gets the slack one and a half times, since the gateway waits for half of it before the probes begin.
 
-**Test.** `SlackTest.soItHasIfASiteFailsAfterAShortStall` and its twin for a location are expected to fail. After a stall of 250 ms, their slowest alerts take 2,113 and 2,098 ms.
+**Test.** `SlackTest.soItHasIfASiteFailsAfterAShortStall` and its twin for a location are expected to fail. After a stall of 250 ms, their slowest alerts take 2,113 and 2,098 ms. With a warm standby, the location's loss keeps the 2 s.
 
 **Why it stays.** Less slack would bring back [needless takeovers](busy-coordinator-loses-its-role.md), and name healthy sites as `unheard`, which is a wrong answer.
 Probing during the gateway's half would win 200 ms, but a site on a busy machine would be named that much sooner. We did not try it.

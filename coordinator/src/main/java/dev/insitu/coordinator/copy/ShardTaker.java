@@ -41,8 +41,9 @@ public final class ShardTaker implements Sieve {
 
   /**
    * A team that has just been promoted is left alone for so long, as it has alerts to catch up on.
+   * By then all that the failure has held up is due.
    */
-  private static final long SPARED_MS = 3 * Timeouts.ALERT_DEADLINE_MS / 2;
+  private static final long SPARED_MS = Timeouts.ALERT_DEADLINE_MS - Timeouts.SESSION_TIMEOUT_MS;
 
   /** The questions for one {@link IncomingCopy}. */
   private static final class Transfer {

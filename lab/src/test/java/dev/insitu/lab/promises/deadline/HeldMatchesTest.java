@@ -12,23 +12,33 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import dev.insitu.lab.simulator.World;
+import java.util.function.Consumer;
+import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A few matches wait for s0 to return. See journal/held-matches-after-a-takeover.md. */
+@ParameterizedClass(name = "with a standby: {0}")
+@ValueSource(booleans = {false, true})
 class HeldMatchesTest {
   private static final int MATCHES = 20;
   private static final int PHONES = 3_000;
   private static final int BATCH = 250;
 
+  private final Consumer<World> settings;
   private Stage stage;
+
+  HeldMatchesTest(boolean hasStandby) {
+    settings = world -> world.hasStandby = hasStandby;
+  }
 
   /** So do more phones, just short of a match, than the coordinators can look at in 5 s. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void thoseThatAreKnownToBeHitsComeFirst(boolean takeover) {
     Hardware slow = new Hardware(10, 100, List.of(60, 90, 120), 2, 40, false);
-    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, world -> {});
+    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, settings);
     List<String> matches = phones("+1", MATCHES);
     callInBatches("s0", 0.05);
     call("s0", matches, 0.9);
@@ -51,7 +61,7 @@ class HeldMatchesTest {
   @Test
   void soDoThoseThatNeedTheSitesEventUnderAVersionThatItMissed() {
     Hardware slow = new Hardware(10, 100, List.of(60, 90, 120), 2, 40, false);
-    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, world -> {});
+    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, settings);
     List<String> matches = phones("+9", MATCHES);
     stage.cut("s0");
     stage.pass(3_000);
@@ -79,7 +89,7 @@ class HeldMatchesTest {
   /** The site's backlog of reports is late, which must not be laid on the rule that it missed. */
   @Test
   void aSiteThatHasJustReturnedIsNotKeptFromCatchingUpWithARule() {
-    stage = new Stage(Stage.RULES);
+    stage = new Stage(Stage.RULES, 1, settings);
     stage.cut("s0");
     stage.pass(3_000);
     String busy = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
@@ -101,7 +111,7 @@ class HeldMatchesTest {
   @Test
   void windowsThatTurnOutToBeNoHitsLeaveTheList() {
     Hardware slow = new Hardware(10, 100, List.of(60, 90, 120), 2, 40, false);
-    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, world -> {});
+    stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, slow, settings);
     List<String> phones =
         phones("+3", 40_000).stream().filter(phone -> Shards.of(phone) == 0).toList();
     long earlierMs = stage.world.timeline.nowMs() - 1_000;

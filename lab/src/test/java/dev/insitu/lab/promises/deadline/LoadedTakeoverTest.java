@@ -18,6 +18,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The small form of {@code insitu recovery}. The coordinators are so slow that work on all keys
@@ -27,10 +29,12 @@ class LoadedTakeoverTest {
   private static final int PHONES = 16_000;
   private static final int SLOWDOWN = 100;
 
-  @Test
-  void noAlertIsLateWhenTheActiveLocationKeepsDying() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noAlertIsLateWhenTheActiveLocationKeepsDying(boolean hasStandby) throws IOException {
     RecoveryReport report =
         run(
+            hasStandby,
             100_000,
             new PlannedFault(Action.KILL, "active-location", 60_000, 10_000),
             new PlannedFault(Action.KILL, "active-location", 72_000, 10_000),
@@ -82,11 +86,13 @@ class LoadedTakeoverTest {
   }
 
   private static RecoveryReport restartOfAll() throws IOException {
-    return run(60_000, new PlannedFault(Action.KILL, "all-coordinators", 30_000, 5_000));
+    return run(true, 60_000, new PlannedFault(Action.KILL, "all-coordinators", 30_000, 5_000));
   }
 
-  private static RecoveryReport run(long spanMs, PlannedFault... faults) throws IOException {
-    RecoveryReport report = prepare(spanMs, faults).run(1, step -> {});
+  private static RecoveryReport run(boolean hasStandby, long spanMs, PlannedFault... faults) throws IOException {
+    RecoveryRun run = prepare(spanMs, faults);
+    run.world().hasStandby = hasStandby;
+    RecoveryReport report = run.run(1, step -> {});
     assertThat(report.faults()).noneMatch(RecoveryReport.Inflicted::skipped);
     assertThat(report.sum(RecoveryReport.Step::refusals)).isZero();
     return report;

@@ -16,14 +16,27 @@ import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Coordinators come and go while a phone is matched every 100 ms. Each match needs two sites. */
+@ParameterizedClass(name = "with a standby: {0}")
+@ValueSource(booleans = {false, true})
 class MembershipTest {
-  private final Stage stage = new Stage(Stage.RULES, 2);
-  private final MembershipChanges changes =
-      new MembershipChanges(stage.world, new SplittableRandom(1), line -> {});
+  private final Stage stage;
+  private final MembershipChanges changes;
+
+  /** The lead of the team that is active at first. With a standby, each change in it demotes it. */
+  private final CoordinatorMachine first;
+
   private final List<Message> wideArea = new ArrayList<>();
   private int phones;
+
+  MembershipTest(boolean hasStandby) {
+    stage = new Stage(Stage.RULES, 2, world -> world.hasStandby = hasStandby);
+    changes = new MembershipChanges(stage.world, new SplittableRandom(1), line -> {});
+    first = stage.active();
+  }
 
   @BeforeEach
   void begin() {
@@ -36,7 +49,8 @@ class MembershipTest {
     List<String> before = owners();
     CoordinatorMachine added = changes.add(stage.active().location, any -> true);
     match(15_000);
-    assertThat(Long.bitCount(added.coordinator().ownedShards())).isBetween(21, 22);
+    assertThat(Long.bitCount(added.coordinator().heldShards())).isBetween(21, 22);
+    assertThat(added.coordinator().isActive()).isEqualTo(!stage.world.hasStandby);
     assertOnlyMoved(before, owners(), added.name);
     assertOnTimeFromACheckpoint();
   }
@@ -46,13 +60,13 @@ class MembershipTest {
     changes.add(stage.active().location, any -> true);
     match(15_000);
     List<String> before = owners();
-    String leaving = stage.world.topology.teamOf(stage.active().name).members().get(1);
+    String leaving = stage.world.topology.teamOf(first.name).members().get(1);
     changes.remove(leaving, () -> {});
     match(20_000);
     assertThat(stage.world.machine(leaving).isUp()).isFalse();
     assertOnlyMoved(owners(), before, leaving);
 
-    CoordinatorMachine next = changes.add(stage.active().location, any -> true);
+    CoordinatorMachine next = changes.add(first.location, any -> true);
     match(15_000);
     assertThat(owners())
         .isEqualTo(before.stream().map(it -> it.replace(leaving, next.name)).toList());
@@ -143,7 +157,11 @@ class MembershipTest {
   }
 
   private List<String> owners() {
-    return stage.active().coordinator().liveness().view().assignment().owners();
+    return stage.world.coordinators.stream()
+        .filter(machine -> machine.isUp() && machine.location.equals(first.location))
+        .map(machine -> machine.coordinator().liveness().view().work().owners())
+        .findFirst()
+        .orElseThrow();
   }
 
   private static void assertOnlyMoved(List<String> without, List<String> with, String member) {

@@ -20,15 +20,7 @@ class RationedLookupsTest {
   private static final int NEED = 30;
   private static final int BATCH = 150;
 
-  private final Stage stage =
-      new Stage(
-          Stage.RULES.replace(">= 2 ", ">= " + NEED + " "),
-          1,
-          Plan.CENTRAL,
-          new Hardware(10, 100, List.of(60, 90, 120), 4, 25, false),
-          world ->
-              world.pieceLimits =
-                  new PieceLimits(Integer.MAX_VALUE, 16 << 10, Long.MAX_VALUE, Long.MAX_VALUE));
+  private Stage stage;
   private final List<String> storm = phones("+1", 3_000);
 
   /** Each lacks one call. */
@@ -56,6 +48,10 @@ class RationedLookupsTest {
   @Test
   void matchesThatGotNoLookupAreHeldForASiteThatIsCutOffDuringTheLoad() {
     takeOver();
+    assertHeldForASiteThatIsCutOff();
+  }
+
+  private void assertHeldForASiteThatIsCutOff() {
     stage.cut("s0");
     storm(2_000, 50);
     storm(25_000, 0);
@@ -86,12 +82,44 @@ class RationedLookupsTest {
     KnownBug.breaks(() -> assertThat(inTime).isEqualTo(completed.size()));
   }
 
-  private void takeOver() {
+  @Test
+  void aWarmStandbyAlertsThemWithinTwoSecondsAndParksNoKey() {
+    killInAStorm(true);
+    storm(500, 8);
+    storm(1_500, 0);
+
+    assertThat(stage.alerts()).map(it -> it.key()).containsExactlyInAnyOrderElementsOf(completed);
+    assertThat(parkedKeys()).isZero();
+  }
+
+  @Test
+  void itHoldsThemForASiteThatIsCutOffJustAfterItsPromotion() {
+    killInAStorm(true);
+    storm(1_500, 0);
+    assertHeldForASiteThatIsCutOff();
+  }
+
+  private void killInAStorm(boolean hasStandby) {
+    stage =
+        new Stage(
+            Stage.RULES.replace(">= 2 ", ">= " + NEED + " "),
+            1,
+            Plan.CENTRAL,
+            new Hardware(10, 100, List.of(60, 90, 120), 4, 25, false),
+            world -> {
+              world.hasStandby = hasStandby;
+              world.pieceLimits =
+                  new PieceLimits(Integer.MAX_VALUE, 16 << 10, Long.MAX_VALUE, Long.MAX_VALUE);
+            });
     for (int call = 1; call < NEED; call++) {
       call(call % 2 == 0 ? "s0" : "s1", near);
     }
     storm(20_000, 0);
     stage.active().kill();
+  }
+
+  private void takeOver() {
+    killInAStorm(false);
     storm(1_500, 0);
     for (int second = 0; second < 15 && parkedKeys() == 0; second++) {
       storm(1_000, 0);

@@ -14,6 +14,8 @@ import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
@@ -21,26 +23,23 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  * that an event under that allowance completes it, and the site has no reason to report the event.
  */
 class RisingAllowanceTest {
-  private final Stage stage =
-      new Stage(
-          Stage.RULES,
-          1,
-          world -> world.pieceLimits = new PieceLimits(2, 16, Long.MAX_VALUE, Long.MAX_VALUE));
-
+  private Stage stage;
   private int phones;
   private boolean allows;
 
-  @Test
-  void aKeyThatHasBeenLookedUpIsAlertedInTime() {
-    takeOver(() -> {});
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aKeyThatHasBeenLookedUpIsAlertedInTime(boolean hasStandby) {
+    takeOver(hasStandby, () -> {});
     comeNearAHit();
 
     assertALightCallCompletesTheMatch();
   }
 
-  @Test
-  void soIsAKeyThatOnlyTheLastOwnerKnew() {
-    takeOver(this::comeNearAHit);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void soIsAKeyThatOnlyTheLastOwnerKnew(boolean hasStandby) {
+    takeOver(hasStandby, this::comeNearAHit);
 
     assertALightCallCompletesTheMatch();
   }
@@ -48,7 +47,7 @@ class RisingAllowanceTest {
   /** Its calls are at the site whose snapshot is slow. */
   @Test
   void soIsAKeyThatNoSnapshotHasBroughtYet() {
-    takeOver(() -> stage.call("s1", 2, 0.774));
+    takeOver(false, () -> stage.call("s1", 2, 0.774));
 
     assertALightCallCompletesTheMatch();
   }
@@ -58,6 +57,20 @@ class RisingAllowanceTest {
       value = "Only the keys with the most sent events are looked up.",
       withExceptions = KnownBug.class)
   void soIsOneAmongManyBusierKeys() {
+    takeOverAmongBusierKeys(false);
+
+    List<Command.Alert> inTime = alertsInTimeAfterALightCall();
+    KnownBug.breaks(() -> assertThat(inTime).hasSize(1));
+  }
+
+  @Test
+  void aWarmStandbyAlertsThatOneInTimeToo() {
+    takeOverAmongBusierKeys(true);
+
+    assertALightCallCompletesTheMatch();
+  }
+
+  private void takeOverAmongBusierKeys(boolean hasStandby) {
     List<String> busier =
         IntStream.iterate(0, i -> i + 1)
             .mapToObj(i -> "+386" + i)
@@ -65,18 +78,24 @@ class RisingAllowanceTest {
             .limit(20)
             .toList();
     takeOver(
+        hasStandby,
         () -> {
           stage.call("s1", 2, 0.774);
           for (int call = 0; call < 3; call++) {
             stage.save("s1", busier, 0.55, nowMs());
           }
         });
-
-    List<Command.Alert> inTime = alertsInTimeAfterALightCall();
-    KnownBug.breaks(() -> assertThat(inTime).hasSize(1));
   }
 
-  private void takeOver(Runnable before) {
+  private void takeOver(boolean hasStandby, Runnable before) {
+    stage =
+        new Stage(
+            Stage.RULES,
+            1,
+            world -> {
+              world.hasStandby = hasStandby;
+              world.pieceLimits = new PieceLimits(2, 16, Long.MAX_VALUE, Long.MAX_VALUE);
+            });
     stage.save("s1", newPhones(3_000), 0.3, nowMs());
     // The pulls for another key make the sites give up their allowances.
     stage.save("s0", List.of("+2", "+2"), 0.774, nowMs());
@@ -114,7 +133,7 @@ class RisingAllowanceTest {
     boolean loading = stage.active().coordinator().loadingShards() != Shards.NONE;
     stage.pass(200_000);
 
-    if (!allows || !loading || stage.alerts().size() != 1) {
+    if (!allows || loading == stage.world.hasStandby || stage.alerts().size() != 1) {
       throw new IllegalStateException(
           "allows: %s, loading: %s, alerts: %s".formatted(allows, loading, stage.alerts()));
     }

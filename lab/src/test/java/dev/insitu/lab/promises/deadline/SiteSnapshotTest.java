@@ -10,18 +10,19 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A site has so many keys that its snapshot takes many seconds. */
 class SiteSnapshotTest {
   private static final int KEYS = 240_000;
 
-  private final Stage stage = new Stage(Stage.RULES);
+  private Stage stage;
   private final Map<String, Integer> restated = new HashMap<>();
 
-  @BeforeEach
-  void takeOver() {
+  private void takeOver(boolean hasStandby) {
+    stage = new Stage(Stage.RULES, 1, world -> world.hasStandby = hasStandby);
     for (int first = 0; first < KEYS; first += 8_000) {
       List<String> callers = IntStream.range(first, first + 8_000).mapToObj(i -> "+" + i).toList();
       stage.save("s0", callers, 0.7, stage.active().nowMs());
@@ -42,15 +43,18 @@ class SiteSnapshotTest {
     stage.pass(2_000);
   }
 
-  @Test
-  void noAlertWaitsForIt() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noAlertWaitsForItAndAWarmStandbyNeedsNone(boolean hasStandby) {
+    takeOver(hasStandby);
     for (int phone = 0; phone < 20; phone++) {
       stage.save("s1", List.of("+" + phone), 1, stage.active().nowMs());
       stage.pass(200);
     }
     stage.pass(2_000);
 
-    assertThat(stage.active().coordinator().loadingShards()).isNotEqualTo(Shards.NONE);
+    assertThat(stage.active().coordinator().loadingShards() == Shards.NONE).isEqualTo(hasStandby);
+    assertThat(restated.isEmpty()).isEqualTo(hasStandby);
     assertThat(stage.alerts())
         .hasSize(20)
         .allSatisfy(alert -> assertThat(stage.servedMs(alert) - alert.endMs()).isLessThan(1_500));
@@ -58,6 +62,7 @@ class SiteSnapshotTest {
 
   @Test
   void itResumesAfterCutsAndUnderANewLeader() {
+    takeOver(false);
     for (int cuts = 1; cuts <= 5; cuts++) {
       for (int waits = 0; waits < 30 && restated.size() < cuts * KEYS / 8; waits++) {
         stage.pass(100);

@@ -38,46 +38,61 @@ class SlackTest {
   @EnumSource
   @Tag("slow")
   void anAlertHasTimeToSpare(Fault fault) {
-    List<Long> tookMs =
-        LongStream.range(0, 25)
-            .map(step -> timeAlert(farStage(), fault, 5 + 40 * step))
-            .boxed()
-            .toList();
+    assertThat(timeAlerts(fault, true)).allMatch(ms -> ms <= 2_000);
+  }
 
-    assertThat(tookMs).allMatch(ms -> ms <= 2_000);
+  @ParameterizedTest
+  @EnumSource(names = {"OWNER", "LOCATION"})
+  @Tag("slow")
+  void soItHasWithoutAStandby(Fault fault) {
+    assertThat(timeAlerts(fault, false)).allMatch(ms -> ms <= 2_000);
+  }
+
+  @Test
+  @Tag("slow")
+  void soItHasIfALocationFailsAfterAShortStall() {
+    assertThat(timeAlertsAfterAStall(Fault.LOCATION, true)).allMatch(ms -> ms <= 2_000);
   }
 
   @Test
   @Tag("slow")
   @ExpectedToFail(value = SLACK_LASTS, withExceptions = KnownBug.class)
-  void soItHasIfALocationFailsAfterAShortStall() {
-    assertOnTimeAfterAStall(Fault.LOCATION);
+  void soItHasIfALocationWithoutAStandbyFailsAfterAShortStall() {
+    List<Long> tookMs = timeAlertsAfterAStall(Fault.LOCATION, false);
+    KnownBug.breaks(() -> assertThat(tookMs).allMatch(ms -> ms <= 2_000));
   }
 
   @Test
   @Tag("slow")
   @ExpectedToFail(value = SLACK_LASTS, withExceptions = KnownBug.class)
   void soItHasIfASiteFailsAfterAShortStall() {
-    assertOnTimeAfterAStall(Fault.OTHER_SITE);
+    List<Long> tookMs = timeAlertsAfterAStall(Fault.OTHER_SITE, true);
+    KnownBug.breaks(() -> assertThat(tookMs).allMatch(ms -> ms <= 2_000));
   }
 
-  private static void assertOnTimeAfterAStall(Fault fault) {
+  private static List<Long> timeAlerts(Fault fault, boolean hasStandby) {
+    return LongStream.range(0, 25)
+        .map(step -> timeAlert(farStage(hasStandby), fault, 5 + 40 * step))
+        .boxed()
+        .toList();
+  }
+
+  private static List<Long> timeAlertsAfterAStall(Fault fault, boolean hasStandby) {
     List<Long> tookMs = new ArrayList<>();
     for (long afterMs = 5; afterMs < 1_000; afterMs += 160) {
-      Stage stage = farStage();
+      Stage stage = farStage(hasStandby);
       stage.world.coordinators.forEach(Machine::pause);
       stage.pass(250);
       stage.world.coordinators.forEach(Machine::resume);
       stage.pass(750);
       tookMs.add(timeAlert(stage, fault, afterMs));
     }
-
-    KnownBug.breaks(() -> assertThat(tookMs).allMatch(ms -> ms <= 2_000));
+    return tookMs;
   }
 
-  private static Stage farStage() {
+  private static Stage farStage(boolean hasStandby) {
     Hardware far = new Hardware(1, 100, List.of(150), 4, 1, false, true);
-    return new Stage(Stage.RULES, 2, Plan.ADAPTIVE, far, world -> {});
+    return new Stage(Stage.RULES, 2, Plan.ADAPTIVE, far, world -> world.hasStandby = hasStandby);
   }
 
   private static long timeAlert(Stage stage, Fault fault, long afterMs) {
