@@ -13,6 +13,7 @@ import java.util.List;
 import org.assertj.core.data.Offset;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Matches that need what a coordinator has evicted, or has never had because it took over. */
@@ -50,9 +51,14 @@ class ForgottenStateTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aGiantKeyComesBackInSlicesAndHoldsUpNoOther(boolean coldStart) {
-    Stage stage = watched(new Stage(RULES.formatted(10).replace(">= 20", ">= 20001")));
+  @CsvSource({"false, false", "true, false", "false, true", "true, true"})
+  void aGiantKeyComesBackInSlicesAndHoldsUpNoOther(boolean coldStart, boolean hasStandby) {
+    Stage stage =
+        watched(
+            new Stage(
+                RULES.formatted(10).replace(">= 20", ">= 20001"),
+                1,
+                world -> world.hasStandby = hasStandby));
     long thenMs = stage.active().nowMs();
     for (int batch = 0; batch < 40; batch++) {
       stage.call("s0", 500, 1, thenMs - batch);
@@ -79,10 +85,14 @@ class ForgottenStateTest {
     stage.call("s1", 1, 0.5);
     stage.pass(15_000);
 
-    assertThat(sizes)
-        .allMatch(size -> size < 5_000)
-        .filteredOn(size -> size > 1_000)
-        .hasSizeBetween(4, 6);
+    if (hasStandby && !coldStart) {
+      assertThat(sizes).isEmpty();
+    } else {
+      assertThat(sizes)
+          .allMatch(size -> size < 5_000)
+          .filteredOn(size -> size > 1_000)
+          .hasSizeBetween(4, 6);
+    }
     assertThat(stage.alerts())
         .singleElement()
         .satisfies(it -> assertThat(it.probability()).isCloseTo(0.79975, Offset.offset(1e-9)));

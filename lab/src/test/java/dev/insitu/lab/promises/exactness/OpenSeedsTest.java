@@ -17,7 +17,8 @@ class OpenSeedsTest {
   @Test
   @ExpectedToFail(withExceptions = KnownBug.class)
   void aRuleLagsWhileOneSmallKeyWaitsForALoad() {
-    List<Violation> found = violationsBesideLateness(980_800_010_390L, true);
+    List<Violation> found =
+        violationsBesideLateness(Ordeal.WITHOUT_STANDBY + 980_800_010_390L, true);
 
     assertThat(found).allMatch(it -> it.detail().contains("lagging=false"));
     KnownBug.breaks(() -> assertThat(found).isEmpty());

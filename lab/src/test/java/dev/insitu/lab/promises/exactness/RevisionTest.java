@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alert leaves out s0 and counts s1, and s1 is cut off before s0 returns. */
@@ -99,9 +100,14 @@ class RevisionTest {
   }
 
   /** The log has the window as of the first return of s2, the only one that the next owner sees. */
-  @Test
-  void anOwnerThatMissedASecondCutWaitsForAllThatTheSiteCameBackWith() {
-    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anOwnerThatMissedASecondCutWaitsForAllThatTheSiteCameBackWith(boolean hasStandby) {
+    stage =
+        new Stage(
+            Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"),
+            1,
+            world -> world.hasStandby = hasStandby);
     stage.cut("s2");
     long thenMs = stage.active().nowMs();
     stage.call("s2", 1, 0.1, thenMs);
@@ -125,6 +131,13 @@ class RevisionTest {
     stage.pass(10_000);
     next.resume();
     stage.pass(10_000);
+    if (hasStandby) {
+      // The third team has become the standby, and gives that part back.
+      stage.world.coordinators.get(2).kill();
+      stage.pass(10_000);
+      stage.world.coordinators.get(2).start();
+      stage.pass(10_000);
+    }
     stage.cut("s0");
     stage.pass(3_000);
     stage.active().kill();
