@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.liveness;
 
+import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.MemberStatus;
 import dev.insitu.protocol.message.MemberStatus.Standby;
@@ -153,7 +154,8 @@ final class ActiveLocationElector {
 
   /**
    * The standby stays unless it dies, another is sounder, or it makes no headway. A new one is the
-   * team that holds most, which after a promotion is the demoted one.
+   * team that holds most, which after a promotion is the demoted one. While the active team loads,
+   * one that holds nothing could copy nothing, and feeding it would only slow that load.
    */
   private void chooseStandby(List<Location> locations, long clusterMs) {
     int present = standby.location();
@@ -165,6 +167,7 @@ final class ActiveLocationElector {
                 locations,
                 Comparator.comparing((Location it) -> (it.position() == present) == stays)
                     .thenComparingInt(it -> Long.bitCount(it.held())))
+            .filter(it -> it.held() != Shards.NONE || locations.get(own).isWhole())
             .map(Location::position)
             .orElse(MemberStatus.NONE);
     if (chosen != present) {

@@ -73,7 +73,7 @@ public record StandbyStatus(
   public String detail() {
     return switch (state) {
       case OFF -> "there is no standby, which takes a second team and feature level 15";
-      case MISSING -> "there is no standby yet, or no other team answers";
+      case MISSING -> "there is no standby, as the active team is loading or no other has answered";
       case COPYING ->
           "the standby at %s is not warm, as it has copied %d of %d shards"
               .formatted(team, shards, Shards.COUNT);

@@ -202,6 +202,16 @@ class PromotionTest {
   }
 
   @Test
+  void aColdLoadFeedsNoStandbyUntilItHasEnded() {
+    teams.topology.coordinators().forEach(teams::start);
+    teams.pass(LOAD_MS);
+    assertThat(teams.tracker("a0").view().assignment().active()).isTrue();
+    assertThat(teams.tracker("a0").view().standby().isServing()).isFalse();
+    teams.pass(SETTLED_MS);
+    assertSettled("b", "a", "a");
+  }
+
+  @Test
   void aLostStandbyIsNotShownAsWarm() {
     teams = new Teams(2, 3, true);
     teams.kill("b");

@@ -96,13 +96,13 @@ class PendingAfterAPromotionTest {
   void aRuleDoesNotLagForAlertsThatAreOnTimeAfterBothTeamsWereDown() {
     start(Stage.RULES, 100);
     stage.world.coordinators.forEach(Machine::kill);
-    save("s0", twice(phones(800)), 0.9);
+    save("s0", twice(phones(900)), 0.9);
     stage.pass(20_000);
     stage.world.coordinators.forEach(Machine::start);
     stage.pass(4_000);
 
     assertStaysLive(15_000);
-    assertThat(stage.alerts()).hasSize(800);
+    assertThat(stage.alerts()).hasSize(900);
   }
 
   @Test
