@@ -2,7 +2,7 @@
 
 ## The problem
 
-0.7.0 could run beside every build since 0.1.0. It spoke seven link formats, and wrote the log in the forms of seven levels. That took over 150 conditions on a level or a format,
+0.7.0 could run beside every build since 0.1.0. It spoke seven link formats, and wrote the log in the forms of seven levels. That took 127 lines that name a level below 14, of which 60 are left,
 and two whole mechanisms that no current cluster used: `WrappedMarks`, which spelled events out in the keys of marks for owners of 0.1.0, and bare changes, whose guards were asked off the log's thread.
 Each new feature had to be thought through at each level, and some 30 sentences of the manual said "from level 12 on".
 
@@ -18,7 +18,7 @@ A gate is one of two kinds.
 | --- | --- |
 | Apply them in today's manner. | The members split, as above. |
 | Demand a snapshot and an empty log before the upgrade. | No released build can be told to do that, and a killed node or an old copy has none. |
-| Ship 0.7.0's state machines as a converter that runs once. | That is a second copy of both state machines, to save about 50 conditions. A member that was down would still be sent old entries by its leader. |
+| Ship 0.7.0's state machines as a converter that runs once. | That is a second copy of both state machines, to save those 60 lines. A member that was down would still be sent old entries by its leader. |
 | **Keep the conditions where entries are applied.** | `ReleasedEntriesTest` holds them against the rows of each release. |
 
 Only the last was built. The aim was one package for all that reads old data, and it was missed: a condition inside `RuleTable` can't move without the code around it.
