@@ -66,7 +66,7 @@ record Caller(String token, List<String> urls) {
     return items;
   }
 
-  private String call(String path, UnaryOperator<HttpRequest.Builder> complete)
+  String call(String path, UnaryOperator<HttpRequest.Builder> complete)
       throws InterruptedException {
     for (int tries = 0; ; tries++) {
       HttpRequest.Builder request =

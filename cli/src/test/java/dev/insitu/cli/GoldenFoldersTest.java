@@ -3,8 +3,10 @@ package dev.insitu.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.host.Build;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -80,6 +82,17 @@ class GoldenFoldersTest {
       assertThat(cluster.run("lists", "remove", "further", "+1").err()).contains("no such entry");
       assertThat(cluster.run("cases", "close", id, "false_alarm").err()).contains("overrule");
       assertThat(cluster.run("token", "revoke", "ana", "--json").out()).contains("revoked_at");
+      String tagOfLevel11 = "\"0\"";
+      assertThat(
+              cluster
+                  .caller("c0")
+                  .call(
+                      "/v1/cases/2",
+                      request ->
+                          request
+                              .header("If-Match", tagOfLevel11)
+                              .method("PATCH", BodyPublishers.ofString("{\"assignee\":\"eva\"}"))))
+          .contains("eva");
       assertThat(cluster.formats()).containsExactly(FeatureLevel.LOWEST.number());
     }
   }
@@ -101,6 +114,7 @@ class GoldenFoldersTest {
       String path = earlier.get("path").asText();
       Caller node = cluster.caller(earlier.get("node").asText());
       node.get("/ready");
+      earlier.path("answer").path("cases").forEach(GoldenFoldersTest::countAlertsInTag);
       assertKeeps(path, earlier.get("answer"), Caller.JSON.readTree(node.get(path)));
     }
     String receipt =
@@ -108,6 +122,15 @@ class GoldenFoldersTest {
             .caller("s0b")
             .save("text/csv", "caller,duration,premium\n+whole,60,0.9\n", "+whole");
     assertThat(Caller.JSON.readTree(receipt)).isEqualTo(cluster.read("receipt.json").get(0));
+  }
+
+  /** Below level 12, a case's tag had only its version. */
+  private static void countAlertsInTag(JsonNode one) {
+    String tag = one.get("etag").asText();
+    if (!tag.contains(".")) {
+      ((ObjectNode) one)
+          .put("etag", "\"%s.%s\"".formatted(tag.replace("\"", ""), one.get("alerts")));
+    }
   }
 
   private static void finishesWhatWasUnderWay(GoldenCluster cluster) throws Exception {
