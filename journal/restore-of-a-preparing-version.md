@@ -8,8 +8,11 @@
 
 **Test.** `RestoredRulesTest`.
 
-## What is left
+## After an older backup
 
-The put of an older backup's restore counts as news of the rule. So if a newer backup is restored after it, a version that was preparing in that one is taken for abandoned, and the one before it stays in force. It must be put again. We found this by reading.
+The put of an older backup's restore counted as news of the rule. So if a newer backup was restored after it, a version that was preparing in that one was taken for abandoned. So it was after any change in the two minutes before the backup.
 
-We tried dating such a put by the change that it restores. But the log forgets a refused version at the next put, so a second restore then put that version in force, which is worse. `RestoredRulesTest` has both cases, and the first is expected to fail.
+We first tried dating such a put by the change that it restores. But the log forgets a refused version at the next put, so a second restore then put that version in force, which is worse.
+
+From level 15 the log keeps, for each name, the latest date of all that it has heard of. A restore's put counts with the date of its change, and so lowers nothing. A backup gives that date for a preparing version, in place of the guess of two minutes.
+`RestoredRulesTest` has all four cases.

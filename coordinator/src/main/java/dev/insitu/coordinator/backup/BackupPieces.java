@@ -11,6 +11,7 @@ import dev.insitu.coordinator.catalog.Rulebook;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.KeyValueStore;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.proto.AuditRecord;
@@ -119,6 +120,11 @@ public final class BackupPieces {
                   ? current
                   : named.running().stream().reduce((earlier, later) -> later).orElse(null);
           saved.setWanted(wanted != null && wanted.version() == version);
+          if (saved.getWanted()
+              && !saved.hasFromMs()
+              && rules.catalog().level().allows(FeatureLevel.V15)) {
+            saved.setHeardMs(rules.lastHeardMs(name));
+          }
           restored.changedMs(name, version, saved.getText()).ifPresent(saved::setChangedMs);
           return BackupPiece.newBuilder().setRule(saved);
         });

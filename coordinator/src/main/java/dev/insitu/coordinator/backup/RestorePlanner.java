@@ -155,9 +155,11 @@ public final class RestorePlanner {
   private boolean wasAbandoned(SavedRule saved) {
     RuleSet rules = state.ruleSet();
     String name = saved.getName();
+    long putMs =
+        saved.hasHeardMs() ? Math.max(1, saved.getHeardMs()) : head.getTakenMs() - PREPARING_MS;
     return saved.getWanted()
         && !saved.hasFromMs()
-        && rules.lastAskedMs(name) > head.getTakenMs() - PREPARING_MS
+        && rules.lastHeardMs(name) >= putMs
         && rules.rule(name).running().stream()
             .noneMatch(it -> it.rule().text().equals(saved.getText()))
         && rules.history().versionsOf(name, Long.MAX_VALUE, Integer.MAX_VALUE).stream()

@@ -10,9 +10,11 @@ import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
 import dev.insitu.protocol.proto.CaseStatus;
+import dev.insitu.protocol.proto.JoinedCase;
 import dev.insitu.rules.Severity;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +49,12 @@ final class CaseDraft {
   private final List<CaseEdit> newEdits = new ArrayList<>();
   private @Nullable NavigableMap<Long, CaseEdit> history;
 
+  /** The case that it has last given an alert or its edits to. */
+  private @Nullable CaseDraft heir;
+
+  /** When it had last been reopened, if it was then dissolved. */
+  private long reopenedMs;
+
   private boolean hasGivenUpAlerts;
 
   private CaseDraft(
@@ -65,7 +73,8 @@ final class CaseDraft {
   /** A case that has neither alerts nor edits yet. */
   static CaseDraft ofNew(CaseRows rows, RecordLog records, RuleSet rules, Case.Builder head) {
     CaseDraft draft =
-        new CaseDraft(rows, records, rules, null, head.clearRules().clearLastOffset());
+        new CaseDraft(
+            rows, records, rules, null, head.clearRules().clearLastOffset().clearJoined());
     if (draft.isOfLevel13()) {
       head.clearProbability().clearSeverity().clearLastEndMs();
     }
@@ -176,6 +185,7 @@ final class CaseDraft {
     }
     CaseWriter.countAlerts(head, alert.getRule(), -1);
     hasGivenUpAlerts = true;
+    heir = to;
   }
 
   /** It stops at the first stored alerts that account for the old figures. */
@@ -207,7 +217,48 @@ final class CaseDraft {
   void dissolveInto(CaseDraft other) {
     alerts().forEach(alert -> move(alert, other));
     edits().forEach(other::addEdit);
+    heir = other;
+    reopenedMs = latest(CaseEdit::hasStatus).map(CaseEdit::getAtMs).orElse(0L);
     history().clear();
+  }
+
+  /** What it knows of a case that has become a part of it. */
+  Optional<JoinedCase> joined(long openedMs) {
+    return head.getJoinedList().stream().filter(it -> it.getOpenedMs() == openedMs).findAny();
+  }
+
+  void takeIn(JoinedCase other) {
+    JoinedCase known = joined(other.getOpenedMs()).orElse(other);
+    release(other.getOpenedMs());
+    List<JoinedCase> all = new ArrayList<>(head.getJoinedList());
+    all.add(
+        other.toBuilder()
+            .setId(known.getId() == 0 ? other.getId() : known.getId())
+            .setReopenedMs(Math.max(known.getReopenedMs(), other.getReopenedMs()))
+            .build());
+    all.sort(Comparator.comparingLong(JoinedCase::getOpenedMs));
+    head.clearJoined().addAllJoined(all);
+  }
+
+  /** That case stands by itself again. */
+  void release(long openedMs) {
+    joined(openedMs).ifPresent(it -> head.removeJoined(head.getJoinedList().indexOf(it)));
+  }
+
+  /** Call it for a blank one. The case that has its alerts, if it had any. */
+  Optional<CaseDraft> heir() {
+    return Optional.ofNullable(heir).flatMap(it -> it.isBlank() ? it.heir() : Optional.of(it));
+  }
+
+  /** Itself and the cases in it, as parts of another. */
+  List<JoinedCase> asJoined(long leastReopenedMs) {
+    JoinedCase own =
+        JoinedCase.newBuilder()
+            .setId(head.getId())
+            .setOpenedMs(head.getOpenedMs())
+            .setReopenedMs(Math.max(reopenedMs, leastReopenedMs))
+            .build();
+    return Stream.concat(Stream.of(own), head.getJoinedList().stream()).toList();
   }
 
   boolean isChanged() {
@@ -235,7 +286,21 @@ final class CaseDraft {
     removed.values().forEach(alert -> CaseWriter.deleteAlert(batch, head.getId(), alert));
     added.values().forEach(alert -> CaseWriter.putAlert(batch, head, alert));
     newEdits.forEach(edit -> CaseWriter.putEdit(batch, head.getId(), edit));
+    for (JoinedCase part : head.getJoinedList()) {
+      if (part.getId() != 0 && (stored == null || !stored.getJoinedList().contains(part))) {
+        CaseWriter.retireId(batch, caseOf(part));
+      }
+    }
     writer.put(batch, stored, head.build());
+  }
+
+  /** As much as tells it from other cases. */
+  Case caseOf(JoinedCase part) {
+    return Case.newBuilder()
+        .setId(part.getId())
+        .setKey(head.getKey())
+        .setOpenedMs(part.getOpenedMs())
+        .build();
   }
 
   private NavigableMap<Long, CaseEdit> history() {

@@ -106,6 +106,17 @@ public final class CaseRows {
     return get(Case.parser(), caseKey(id));
   }
 
+  /** The same, or the case that a restore has made it a part of. */
+  public Optional<Case> resolve(long id) {
+    return find(id)
+        .or(
+            () ->
+                get(Case.parser(), retiredKey(id)).stream()
+                    .flatMap(dissolved -> casesOf(dissolved.getKey()).stream())
+                    .filter(host -> host.getJoinedList().stream().anyMatch(it -> it.getId() == id))
+                    .findFirst());
+  }
+
   /** The case that the key's next alert joins. */
   public Optional<Case> openCaseOf(String key) {
     return having(key, idsOf(key).open()).findFirst();

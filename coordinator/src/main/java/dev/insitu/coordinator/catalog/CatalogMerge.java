@@ -8,6 +8,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides, name by name, whether a rule of this log or that of a lost catalog holds. The later
@@ -21,11 +23,18 @@ record CatalogMerge(
   /** Twice as many names as a cluster may have rules. */
   static final int MOST_STAMPS = 2 * HeldRules.MAX_IN_FORCE;
 
-  /** The stamps that a catalog carries, the latest first. */
-  static List<RuleStamp> latest(Map<String, RuleStamp> stamps) {
-    return stamps.values().stream()
-        .sorted(Comparator.comparingLong(RuleStamp::getRequestedMs).reversed())
-        .limit(MOST_STAMPS)
+  /**
+   * The stamps that a catalog carries: the latest, which come last and with the oldest at the end,
+   * and any older ones of these names.
+   */
+  static List<RuleStamp> carried(Map<String, RuleStamp> stamps, Set<String> names) {
+    List<RuleStamp> all =
+        stamps.values().stream()
+            .sorted(Comparator.comparingLong(RuleStamp::getRequestedMs).reversed())
+            .toList();
+    return Stream.concat(
+            all.stream().skip(MOST_STAMPS).filter(stamp -> names.contains(stamp.getName())),
+            all.stream().limit(MOST_STAMPS))
         .toList();
   }
 

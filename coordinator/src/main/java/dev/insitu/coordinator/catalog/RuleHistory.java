@@ -40,6 +40,7 @@ import org.jspecify.annotations.Nullable;
 public final class RuleHistory {
   private static final String NAMES = "rule name/";
   private static final String ASKED = "rule asked/";
+  private static final String HEARD = "rule heard/";
   private static final String ALERTED = "rule alerted/";
   private static final String ANSWERED = "rule answered/";
   private static final String DELETED = "rule deleted/";
@@ -368,9 +369,23 @@ public final class RuleHistory {
     return lastAskedMs(name) > askedMs + Time.CLOCKS_DIFFER_MS;
   }
 
+  /** See {@link RuleSet#lastHeardMs}. It has a row only while a restore's put is the last. */
+  long lastHeardMs(String name) {
+    byte[] row = get(HEARD + name);
+    return row == null ? lastAskedMs(name) : Rows.number(row, 1);
+  }
+
+  /** Dates the put that was just asked for by the change that it brings back. */
+  void backdate(String name, long heardMs) {
+    unwritten.put(HEARD + name, Rows.of(heardMs));
+  }
+
   void noteAsked(String name, long askedMs) {
     if (askedMs > lastAskedMs(name)) {
       unwritten.put(ASKED + name, Rows.of(askedMs));
+      if (get(HEARD + name) != null) {
+        unwritten.put(HEARD + name, FORGOTTEN);
+      }
     }
   }
 

@@ -90,6 +90,11 @@ public record RuleSet(
     return history.lastAskedMs(name);
   }
 
+  /** The same, but from level 15 a restore's put has the date of the change that it brings back. */
+  public long lastHeardMs(String name) {
+    return history.lastHeardMs(name);
+  }
+
   /** Whether the log would ignore a change that was asked for at this instant. */
   public boolean isOvertaken(String name, long askedMs) {
     return history.isOvertaken(name, askedMs);

@@ -106,6 +106,10 @@ final class RuleTable {
     return Collections.unmodifiableMap(new LinkedHashMap<>(rules));
   }
 
+  FeatureLevel level() {
+    return level.get();
+  }
+
   NamedRule named(String name) {
     return rules.getOrDefault(name, NamedRule.none(name));
   }

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -408,7 +409,10 @@ public final class Rulebook {
       extras =
           extras.toBuilder()
               .clearStamps()
-              .addAllStamps(CatalogMerge.latest(history.stamps()))
+              .addAllStamps(
+                  CatalogMerge.carried(
+                      history.stamps(),
+                      level().allows(FeatureLevel.V15) ? rules.all().keySet() : Set.of()))
               .build();
     }
     long wantedMs =

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.catalog;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.ChangeReceipt;
@@ -52,9 +53,13 @@ public final class VersionChanges {
     if (!change.hasRestoresMs() && !history.isOvertaken(name, change.getAskedMs())) {
       rules.confirm(name, change.getText(), atMs, leastVersion > 1);
     }
+    long heardMs = history.lastHeardMs(name);
     put(
         new Command.PutRule(change.getText(), atMs, change.getAskedMs(), change.getSeenMs()),
         leastVersion);
+    if (change.hasRestoresMs() && rules.level().allows(FeatureLevel.V15)) {
+      history.backdate(name, Math.max(heardMs, change.getRestoresMs()));
+    }
     NamedRule after = rules.named(name);
     RuleVersion prepared = after.preparing();
     if (change.hasRestoresMs() && prepared != null && prepared.fromMs() == atMs) {

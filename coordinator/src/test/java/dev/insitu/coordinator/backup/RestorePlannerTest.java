@@ -28,7 +28,6 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Value;
-import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -38,7 +37,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Takes backups of one log, and merges them into others. */
 class RestorePlannerTest {
@@ -255,9 +253,6 @@ class RestorePlannerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A backup's case that brings no alert and no edit is left out.",
-      withExceptions = KnownBug.class)
   void anUntouchedCaseGetsItsIdBackThoughItsAlertWasRaisedAgain() {
     InMemoryStore lost = new InMemoryStore();
     new TestLog(lost).apply(alert("each", "ana", 5));
@@ -266,12 +261,16 @@ class RestorePlannerTest {
         new Command.Alert(
             false, "each", 1, "calls", "ana", 5, 1, NOW_MS, NOW_MS, List.of(), List.of()));
     assertThat(other.state.extension(CaseHandler.class).rows().find(1)).isEmpty();
+    long raisedAgain =
+        other.state.extension(CaseHandler.class).rows().casesOf("ana").get(0).getId();
 
     restore(other, backUp(lost));
 
     List<Case> cases = other.state.extension(CaseHandler.class).rows().from(0, 9);
     assertThat(cases).map(CaseRows::alertCount).containsExactly(1L);
-    KnownBug.breaks(() -> assertThat(cases).map(Case::getId).containsExactly(1L));
+    assertThat(cases).map(Case::getId).containsExactly(1L);
+    assertThat(other.state.extension(CaseHandler.class).rows().resolve(raisedAgain))
+        .contains(cases.get(0));
   }
 
   @Test

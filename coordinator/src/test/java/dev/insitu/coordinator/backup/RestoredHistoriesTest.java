@@ -21,13 +21,14 @@ import dev.insitu.protocol.proto.CaseStatus;
 import dev.insitu.protocol.proto.CaseTally;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditCase;
+import dev.insitu.protocol.proto.JoinedCase;
+import dev.insitu.protocol.proto.SavedCase;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Severity;
 import dev.insitu.rules.Value;
-import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -37,14 +38,13 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.ShrinkingMode;
-import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Draws histories of alerts, revisions, edits of cases, changes of rules, new columns, backups,
@@ -53,15 +53,13 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class RestoredHistoriesTest {
   @Property(tries = 600, shrinking = ShrinkingMode.OFF)
   void aRestoreAddsAllThatItsBackupHeldAndLosesNothing(@ForAll long seed) {
-    new History(new SplittableRandom(seed), Runnable::run).play();
+    new History(new SplittableRandom(seed)).play();
   }
 
-  @Test
-  @ExpectedToFail(
-      value = "A case that was joined with another is not known by its opening any more.",
-      withExceptions = KnownBug.class)
-  void aRepeatAddsNothingAfterTwoBackupsThatDisagreeOnACase() {
-    new History(new SplittableRandom(-102_493), KnownBug::breaks).play();
+  @ParameterizedTest
+  @ValueSource(longs = {-102_493, 6_353, 9_108, 12_708, 17_585, 19_043})
+  void aRepeatAddsNothingAfterTwoBackupsThatDisagreeOnACase(long seed) {
+    new History(new SplittableRandom(seed)).play();
   }
 
   private record Backup(List<BackupPiece> pieces, List<Shown> records, List<Long> calls) {}
@@ -75,7 +73,6 @@ class RestoredHistoriesTest {
 
   private static final class History {
     private final SplittableRandom random;
-    private final Consumer<Runnable> checkOfRepeats;
     private final List<Command.Alert> raised = new ArrayList<>();
     private final Map<Long, Shown> asRaised = new HashMap<>();
     private final Set<Long> revised = new HashSet<>();
@@ -94,8 +91,7 @@ class RestoredHistoriesTest {
     private TestLog log = new TestLog(store);
     private long nowMs = 1_000_000;
 
-    History(SplittableRandom random, Consumer<Runnable> checkOfRepeats) {
-      this.checkOfRepeats = checkOfRepeats;
+    History(SplittableRandom random) {
       this.random = random;
     }
 
@@ -261,6 +257,7 @@ class RestoredHistoriesTest {
       chosen.forEach(backup -> calls.addAll(backup.calls()));
 
       Map<Long, Long> decidedMs = decidedMs();
+      List<Case> before = cases();
 
       chosen.forEach(
           it -> EventLayouts.streamsOf(it.pieces().get(0).getHead()).forEach(this::addColumns));
@@ -282,14 +279,38 @@ class RestoredHistoriesTest {
       assertRevisionsFollowTheirAlerts();
       assertThat(calls()).containsExactlyInAnyOrderElementsOf(calls);
       assertCasesAreSound();
+      for (Case old : before) {
+        assertThat(rows().resolve(old.getId()).map(Case::getKey)).contains(old.getKey());
+      }
+      chosen.forEach(this::assertIdsAreBack);
 
       List<BackupPiece> once = TestBackups.backUp(store, nowMs);
       for (Backup backup : chosen) {
         Set<Outcome> outcomes = TestBackups.restore(log, backup.pieces(), nowMs).keySet();
-        checkOfRepeats.accept(
-            () -> assertThat(outcomes).isSubsetOf(Outcome.PRESENT, Outcome.CLASHING));
+        assertThat(outcomes).isSubsetOf(Outcome.PRESENT, Outcome.CLASHING);
       }
       assertThat(TestBackups.backUp(store, nowMs)).isEqualTo(once);
+    }
+
+    /** Each of its cases stands by itself, or is a part of one that its id names. */
+    private void assertIdsAreBack(Backup backup) {
+      backup.pieces().stream()
+          .flatMap(piece -> piece.getCases().getCasesList().stream())
+          .map(SavedCase::getHead)
+          .forEach(
+              saved ->
+                  assertThat(rows().casesOf(saved.getKey()))
+                      .anyMatch(
+                          own ->
+                              own.getOpenedMs() == saved.getOpenedMs()
+                                  || own.getJoinedList().stream()
+                                      .anyMatch(it -> it.getOpenedMs() == saved.getOpenedMs())));
+      for (Case one : cases()) {
+        for (JoinedCase part : one.getJoinedList()) {
+          assertThat(part.getId() == 0 || rows().resolve(part.getId()).orElseThrow().equals(one))
+              .isTrue();
+        }
+      }
     }
 
     private void assertRevisionsFollowTheirAlerts() {

@@ -16,14 +16,12 @@ import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.ChangeSetId;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.SavedRule;
-import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restore puts no version in force that a user's later change, or a refusal, has ruled out. */
 class RestoredRulesTest {
@@ -51,13 +49,10 @@ class RestoredRulesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log forgets at the next put whether it has refused a version.",
-      withExceptions = KnownBug.class)
   void theRestoreOfAnOlderBackupTellsNothingOfIt() {
     Set<RestorePlanner.Outcome> outcomes = restoreAfterAnOlderBackup();
 
-    KnownBug.breaks(() -> assertThat(outcomes).doesNotContain(RestorePlanner.Outcome.ABANDONED));
+    assertThat(outcomes).doesNotContain(RestorePlanner.Outcome.ABANDONED);
   }
 
   @Test
@@ -66,6 +61,25 @@ class RestoredRulesTest {
     copy.apply(new Command.RefuseRule("each", 2, "too costly", TAKEN_MS + 1));
 
     assertThat(restoreAfterAnOlderBackup()).contains(RestorePlanner.Outcome.ABANDONED);
+  }
+
+  @Test
+  void norDoesAChangeThatCameJustBeforeItsPut() {
+    putInForce(log, put(4, PUT_MS - 5_000));
+    putInForce(copy, put(4, PUT_MS - 5_000));
+
+    assertThat(restoreAfterAnOlderBackup()).doesNotContain(RestorePlanner.Outcome.ABANDONED);
+  }
+
+  @Test
+  void aVersionThatWasRefusedInOneRestoreIsNotPutByTheNext() {
+    log.apply(command(put(5, PUT_MS)));
+    copy.apply(command(put(5, NOW_MS - 9_000).setRestoresMs(TAKEN_MS)));
+    copy.apply(new Command.RefuseRule("each", 2, "too costly", NOW_MS - 8_000));
+    putInForce(copy, put(4, NOW_MS).setRestoresMs(PUT_MS - 600_000));
+
+    assertThat(TestBackups.restore(copy, TestBackups.backUp(store, TAKEN_MS), NOW_MS + 9_000))
+        .containsKey(RestorePlanner.Outcome.ABANDONED);
   }
 
   private Set<RestorePlanner.Outcome> restoreAfterAnOlderBackup() {

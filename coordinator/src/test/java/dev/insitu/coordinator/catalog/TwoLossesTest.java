@@ -40,14 +40,11 @@ class TwoLossesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A catalog has stamps only for the names that were changed last.",
-      withExceptions = KnownBug.class)
   void andAfterThousandsOfOtherChanges() {
     List<String> texts = textsAfterTwoLosses(FeatureLevel.NEWEST, CatalogMerge.MOST_STAMPS);
 
     assertThat(texts).isSubsetOf(CHANGED, text("kept", 2));
-    KnownBug.breaks(() -> assertThat(texts).containsOnly(CHANGED));
+    assertThat(texts).containsOnly(CHANGED);
   }
 
   /** For either order in which the sites give their catalogs. */

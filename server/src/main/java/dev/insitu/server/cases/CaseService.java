@@ -160,7 +160,7 @@ public final class CaseService implements CasesApi {
         "case " + edit.getId(),
         change,
         () -> {
-          if (!hasMade(edit.getId(), edit.getEdit())) {
+          if (!hasMade(idOf(edit), edit.getEdit())) {
             // Below level 12 the log keeps no reason, so this gives the one that holds now.
             throw explain(edit, rows.refusalOf(edit).orElse(ChangeOutcome.CHANGE_WOULD_OVERRULE));
           }
@@ -216,7 +216,8 @@ public final class CaseService implements CasesApi {
         : both;
   }
 
-  private Command commandOf(EditCase edit, Caller by) {
+  private Command commandOf(EditCase asked, Caller by) {
+    EditCase edit = asked.toBuilder().setId(idOf(asked)).build();
     EditCase.Builder dated =
         edit.toBuilder().setEdit(dated(edit.getEdit())).setAudit(audit.recordOf(actOf(edit, by)));
     if (!state.catalog().level().allows(FeatureLevel.V15)) {
@@ -224,6 +225,11 @@ public final class CaseService implements CasesApi {
       dated.clearExpectedEditedMs();
     }
     return new Command.Envelope(CommandBody.newBuilder().setEditCase(dated).build());
+  }
+
+  /** That of the case which a restore has made the named one a part of, if it has. */
+  private long idOf(EditCase edit) {
+    return rows.resolve(edit.getId()).map(Case::getId).orElse(edit.getId());
   }
 
   private static Act actOf(EditCase command, Caller by) {
@@ -293,7 +299,7 @@ public final class CaseService implements CasesApi {
   }
 
   private Case require(long id) {
-    return rows.find(id).orElseThrow(() -> unknown(id));
+    return rows.resolve(id).orElseThrow(() -> unknown(id));
   }
 
   private static Problem unknown(long id) {
