@@ -355,6 +355,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An upload kept what a restore or a recovery had brought back meanwhile](upload-kept-restored-entries.md)
 - [A backup could hold a part of a list](backup-of-a-part-of-a-list.md)
 - [A restore can miss a case's identity](identity-of-a-restored-case.md)
+- [Entries came back from the sites as lasting](expiries-at-sites.md)
 - [Emptying a list after a loss was undone](emptying-a-lost-list.md)
 - [Two restores at once lost alerts](two-restores-at-once.md)
 - [A restore undid edits of a list](restore-undid-list-edits.md)

@@ -24,8 +24,10 @@ With 16,000 records and round trips of 80 ms, a page of 1,000 took 0.17 to 0.18 
 
 ## What is not recorded
 
-`force-vote` is given while a log can take nothing. A coordinator keeps its record in memory, and repeats it until the log confirms it (`NodeTest.aCoordinatorsForcedVoteEntersTheAuditTrail`). These three were not built:
+`force-vote` is given while a log can take nothing. So each node keeps it in its data folder, and repeats it until the coordinators' log has it (`NodeTest`).
+We first left sites out, since a stolen member could then write the trail under any user's name. Now it gives only the user and the time. The coordinator writes the rest, says whose word it is, and takes one a minute from a member.
 
-- **`force-vote` at a site.** Its member would need a message by which it writes the trail under any user's name, and so would a stolen one. The loss that it accepts gets a `gap`.
+These two were not built:
+
 - **Refused calls.** Records never expire, so anybody who reaches a port could fill the coordinators' disks.
 - **Reads of a key's status.** A program that asks about each payment would add a lasting record for each. (`UnauditedCallsTest`)

@@ -10,6 +10,9 @@ A tester (a model) found it.
 
 **Cost.** While no site answers, `restore --overwrite` stops at such a list too.
 
-**What is left.** The first site to answer may have missed the first filling as well. Waiting for all would let one absent site stop a restore.
+**What that left.** The first site to answer may have missed the first filling as well. Waiting for all would let one absent site stop a restore.
 
-**Test.** `ListUploadTest.aListThatLooksUnfilledCanBeEmptiedOnlyOnceASiteHasAnswered` checks the condition.
+**The second fix.** From level 15 the log keeps such an upload aside, with its date. If a site then shows a version that the log lacks and that is no later, the upload becomes a version after all, under any edits since.
+Making a version at once would have been simpler, but an empty first filling would then stand for all earlier events.
+
+**Tests.** `ListUploadTest.aListThatLooksUnfilledCanBeEmptiedOnlyOnceASiteHasAnswered`, and `LostListTest.anEmptyingOutdoesAnEarlierListThatOnlyAbsentSitesKnewOf`.

@@ -18,8 +18,8 @@ In each of these, the nodes see just the same in a harmless history and in a har
 **A lost change that only one of several sites holds must be put again.** To the coordinators it looks like a list that a stolen member has made up, and taking it would let that member blind all other sites.
 They would have to sign a digest of each version, as they sign the catalog. Sites would have to keep reasons too, which are an analyst's notes. (`LostListTest`)
 
-## Two that an earlier fix leaves
+## What an earlier fix leaves
 
-At level 8 [a catalog has no stamps](stale-catalog-passed-on.md#merging-name-by-name), and that level must replay as it always has. `insitu upgrade` ends that. Stamps for more than 2,000 names would make every catalog grow without bound.
+At level 8 [a catalog has no stamps](stale-catalog-passed-on.md#merging-name-by-name), and that level must replay as it always has. `insitu upgrade` ends that. From level 15 a catalog has the stamp of every rule in force. Those of all deleted names would make it grow without bound, so a name that it lacks may have been deleted as late as its 2,000th change.
 
 Without [the old authority's certificate](new-authority.md#what-is-left), coordinators that have lost their log can't tell a site's catalog from a forged one.

@@ -27,6 +27,9 @@ None. These were weighed by reasoning:
 We also tried holding only the alerts of rules with `QUIET`, for one such span after the loss and while a site is unheard. The expected failure then passed, with the rest of its class.
 But every new match of those rules then waits for the absent site, for as long as `QUIET` lasts, and expires after an hour. A repeat that follows a `gap` is the lesser harm, so we did not keep it.
 
+A later design told each alert to two sites, chosen by its key. It would cover one absent site, but not those two, nor an alert of the last moment. Each note would need a signature that outlives the log, or a stolen member could silence any key.
+It would also have to stay at the sites for as long as `QUIET` lasts, and all alerts would wait for the notes after a loss. It was not built.
+
 The restored log itself keeps `QUIET`, and the second alert follows the `gap` that tells readers of the loss. A rule with `WAIT FOR ALL SITES` holds its alerts until the site is back.
 
 ## Test

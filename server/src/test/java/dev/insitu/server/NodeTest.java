@@ -652,6 +652,32 @@ class NodeTest {
   }
 
   @Test
+  void aSitesForcedVoteEntersTheAuditTrailThoughItWasCutOffAndRestarted() throws Exception {
+    save("a", "+1,1,1");
+    NAMES.forEach(name -> nodes.remove(name).close());
+    Folders.delete(folder.data("b"));
+    start("a");
+    start("b");
+    while (attempt("b", "POST", "/v1/nodes/b/force-vote", "").statusCode() != 200) {
+      Thread.sleep(50);
+    }
+    nodes.remove("b").close();
+    startAll(NAMES.subList(3, 6));
+    start("b");
+
+    JsonNode trail;
+    do {
+      Thread.sleep(50);
+      trail = call("z", "GET", "/v1/audit?kind=cluster", "");
+    } while (trail.findValuesAsText("name").isEmpty());
+    assertThat(trail.findValuesAsText("action")).containsExactly("force-vote");
+    assertThat(trail.findValuesAsText("detail")).containsExactly("as reported by b");
+    while (Folders.list(folder.data("b")).toString().contains("forced-vote")) {
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
   void aRollbackOfASiteThatNoCoordinatorHasHeardIsNoticedByASender() throws Exception {
     List<String> members = NAMES.subList(0, 3);
     String kept = seenAfterSaving("a", "+1,1,1");

@@ -47,7 +47,7 @@ final class HealthRoutes {
   private CompletableFuture<Reply> forceVote(Request request) {
     String name = request.arguments().get(0);
     node.forceVote(name);
-    node.auditLater(new Act(request.caller(), Act.Kind.CLUSTER, name, "force-vote", ""));
+    node.auditForcedVote(request.caller());
     return completedFuture(Reply.json(json -> json.writeBooleanField("forced", true)));
   }
 

@@ -1,11 +1,13 @@
 package dev.insitu.api.routes;
 
 import dev.insitu.api.http.Problem;
+import dev.insitu.host.config.Caller;
 import dev.insitu.rules.Schema;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * What the HTTP API needs of any node. No call may block. A call that can't be served throws a
@@ -25,10 +27,8 @@ public interface NodeApi {
     throw Problem.conflict("this node has no vote");
   }
 
-  /**
-   * Puts an act into the audit trail once the log works again. A site's member has no such trail.
-   */
-  default void auditLater(Act act) {}
+  /** Puts a forced vote into the audit trail, as soon as that can be reached. */
+  default void auditForcedVote(Caller by) {}
 
   /** The cluster's streams as this node last heard of them; none until it has. */
   List<Schema> streams();
@@ -41,6 +41,11 @@ public interface NodeApi {
   /** Cluster time, if this node is a coordinator and knows it. */
   default OptionalLong coordinatorsTimeMs() {
     return OptionalLong.empty();
+  }
+
+  /** The same for a client's Asked-At. It is no earlier than any confirmed change of a list. */
+  default CompletableFuture<OptionalLong> askingTimeMs() {
+    return CompletableFuture.completedFuture(coordinatorsTimeMs());
   }
 
   /** A clock that never steps, counted from any origin. */

@@ -12,7 +12,6 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.util.List;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** Shows the cluster's streams on any node, and changes them on a coordinator. */
@@ -57,21 +56,22 @@ final class StreamRoutes {
 
   private static CompletableFuture<Reply> list(NodeApi node) {
     List<Schema> streams = known(node);
-    OptionalLong nowMs = node.coordinatorsTimeMs();
-    return completedFuture(
-        Reply.json(
-            json -> {
-              if (nowMs.isPresent()) {
-                json.writeNumberField("now", nowMs.getAsLong());
-              }
-              json.writeArrayFieldStart("streams");
-              for (Schema stream : streams) {
-                json.writeStartObject();
-                writeFields(json, stream, node);
-                json.writeEndObject();
-              }
-              json.writeEndArray();
-            }));
+    return node.askingTimeMs()
+        .thenApply(
+            nowMs ->
+                Reply.json(
+                    json -> {
+                      if (nowMs.isPresent()) {
+                        json.writeNumberField("now", nowMs.getAsLong());
+                      }
+                      json.writeArrayFieldStart("streams");
+                      for (Schema stream : streams) {
+                        json.writeStartObject();
+                        writeFields(json, stream, node);
+                        json.writeEndObject();
+                      }
+                      json.writeEndArray();
+                    }));
   }
 
   private static CompletableFuture<Reply> put(Request request, CoordinatorApi coordinator) {

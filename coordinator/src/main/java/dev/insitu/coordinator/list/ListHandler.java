@@ -13,6 +13,7 @@ import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.log.StateMaps;
 import dev.insitu.coordinator.sites.SiteTable;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.BeginListUpload;
@@ -102,6 +103,24 @@ public final class ListHandler implements StateHandler {
       }
       heads.put(batch, head.getName(), head.toBuilder().clearFirst().build());
     }
+    emptyAfterAll(batch, head(held.getList()), held.getVersion());
+  }
+
+  /**
+   * Carries out an emptying that made no version, if it has come after a site's. The list has had
+   * no upload since, so all its edits are later and stay on top.
+   */
+  private void emptyAfterAll(Batch batch, ListHead head, ListVersion held) {
+    CommitListUpload emptying = head.getEmptying();
+    long editedMs = dateOf(emptying);
+    if (head.hasEmptying() && editedMs(held) <= editedMs && isLost(head, held)) {
+      ListVersion version =
+          uneditedAfter(head, Math.max(emptying.getEmptiedMs(), held.getChangedMs() + 1), editedMs);
+      publish(
+          batch,
+          head.toBuilder().clearEmptying().setBase(emptying.getBase()).setBaseVersion(version),
+          version);
+    }
   }
 
   @Override
@@ -132,6 +151,17 @@ public final class ListHandler implements StateHandler {
   public ListHead head(String list) {
     return Objects.requireNonNullElseGet(
         heads.get(list), () -> ListHead.newBuilder().setName(list).build());
+  }
+
+  /**
+   * What a client is told the time is. No version so far has a later date, even if a faster clock
+   * has dated it, so that instant orders the client's upload among them.
+   */
+  public long askingMs(long nowMs) {
+    return heads().stream()
+        .mapToLong(head -> head.getVersion().getChangedMs())
+        .filter(changedMs -> changedMs <= nowMs + Time.CLOCKS_DIFFER_MS)
+        .reduce(nowMs, Math::max);
   }
 
   public ListRows rows(String list) {
@@ -180,6 +210,7 @@ public final class ListHandler implements StateHandler {
       heads.put(batch, head.getName(), head);
     } else if (head.getUpload() != begin.getUpload()
         && head.getFirst().getUpload().getId() != begin.getUpload()
+        && head.getEmptying().getBase().getId() != begin.getUpload()
         && head.getBase().getId() != begin.getUpload()) {
       dropRuns(batch, head.getName(), head.getUpload());
       heads.put(
@@ -233,10 +264,13 @@ public final class ListHandler implements StateHandler {
     }
     ListHead.Builder next = head.toBuilder().clearUpload().clearUploadFloor();
     if (commit.getBase().getChanges() == 0 && !isFilled(head.getName())) {
-      dropRuns(batch, head.getName(), head.getUpload());
-      heads.put(batch, head.getName(), next.build());
+      boolean isKept = commit.hasEmptiedMs() && dateOf(commit) >= dateOf(head.getEmptying());
+      dropRuns(batch, head.getName(), (isKept ? head.getEmptying() : commit).getBase().getId());
+      heads.put(batch, head.getName(), (isKept ? next.setEmptying(commit) : next).build());
       return;
     }
+    dropRuns(batch, head.getName(), head.getEmptying().getBase().getId());
+    next.clearEmptying();
     ListRows rows = rows(head.getName());
     ListVersion floor = head.getUploadFloor();
     next.setBase(commit.getBase().toBuilder().setFloor(floor))
@@ -293,6 +327,11 @@ public final class ListHandler implements StateHandler {
         next.setBaseVersion(version),
         version,
         FirstFilling.newBuilder().setUpload(next.getBase()));
+  }
+
+  /** A restore's emptying has the date of the change that it brings back. */
+  private static long dateOf(CommitListUpload emptying) {
+    return emptying.hasEditedMs() ? emptying.getEditedMs() : emptying.getEmptiedMs();
   }
 
   /** Drops an upload's whole list and its difference. */

@@ -145,7 +145,8 @@ public final class ListSender {
       ListUpdate update =
           line == null ? null : next.transfer().next(bulkBytes > 0 && !line.isCongested(), nowMs);
       if (line != null && update != null) {
-        bulkBytes -= update.getPiece().getChanges().size();
+        bulkBytes -=
+            update.getPiece().getChanges().size() + update.getExpiries().getSerializedSize();
         line.sendPaced(
             new Message.Envelope(MessageBody.newBuilder().setListUpdate(update).build()), awakeMs);
         each.remove();

@@ -1,10 +1,14 @@
 package dev.insitu.coordinator.list;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.google.protobuf.ByteString;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.proto.ListEdits;
 import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListExpiries;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHolding;
 import dev.insitu.protocol.proto.ListPiece;
@@ -25,10 +29,8 @@ final class ListTransfer {
   private static final long FIRST_PATIENCE_MS = 1_000;
   private static final long LAST_PATIENCE_MS = 16_000;
 
-  private static final int MOST_EARLIER_EXPIRY_BYTES = 64 << 10;
-
-  /** What an expiry takes in an update, besides its entry. */
-  private static final int EXPIRY_BYTES = 16;
+  /** An update with so many of the longest entries takes 34 kB. */
+  private static final int EXPIRIES_AT_ONCE = 128;
 
   private record Sent(long atMs, int bytes) {}
 
@@ -74,6 +76,7 @@ final class ListTransfer {
   boolean hasWork() {
     ListHead head = lists.head(holding.getList());
     return !sent.isEmpty()
+        || lacksExpiries(head)
         || (!head.getVersion().equals(held())
             && head.getVersion().getNumber() > 0
             && !lists.isLost(head, held()));
@@ -93,7 +96,7 @@ final class ListTransfer {
     }
     ListRows rows = lists.rows(holding.getList());
     ListHead head = rows.head();
-    if (head.getVersion().equals(held())
+    if ((head.getVersion().equals(held()) && !(lacksExpiries(head) && bulk))
         || head.getVersion().getNumber() == 0
         || lists.isBeingTakenBack(head)) {
       return null;
@@ -102,13 +105,18 @@ final class ListTransfer {
       ListRun run = runFor(rows, head);
       int pieces = holding.getRun() == run.getId() ? holding.getPieces() : 0;
       ListUpdate.Builder update =
-          pieces < run.getPieces()
-              ? piece(rows, run, pieces, bulk)
-              : sent.isEmpty() ? edits(rows, head, run) : null;
+          lacksExpiries(head)
+              ? sent.isEmpty() ? expiries(rows, head) : null
+              : pieces < run.getPieces()
+                  ? piece(rows, run, pieces, bulk)
+                  : sent.isEmpty() ? edits(rows, head, run) : null;
       if (update == null) {
         return null;
       }
-      int bytes = update.getPiece().getChanges().size() + update.getEdits().getChanges().size();
+      int bytes =
+          update.getPiece().getChanges().size()
+              + update.getEdits().getChanges().size()
+              + update.getExpiries().getSerializedSize();
       sent.add(new Sent(nowMs, bytes));
       window.onSent(bytes);
       return update.setList(holding.getList()).build();
@@ -207,9 +215,7 @@ final class ListTransfer {
     if (edits.getComplete() && head.getExpiriesSentFrom() > 0) {
       // Only the edits of a run have expiries, and the site has got those at this level.
       edits.setAllExpiries(
-          (run.getId() != 0 && head.getBaseVersion().getNumber() >= head.getExpiriesSentFrom())
-              || (held().getNumber() < head.getExpiriesSentFrom()
-                  && addEarlierExpiries(rows, head, edits)));
+          run.getId() != 0 && head.getBaseVersion().getNumber() >= head.getExpiriesSentFrom());
     }
     sentRun = 0;
     // An upload that was committed during the scan has taken rows away.
@@ -218,19 +224,29 @@ final class ListTransfer {
         : null;
   }
 
-  /**
-   * Sites were sent no expiry before level 12. Returns false if those are too many for one update.
-   */
-  private static boolean addEarlierExpiries(ListRows rows, ListHead head, ListEdits.Builder edits) {
-    List<ListEntry> expiring = rows.expiring(MOST_EARLIER_EXPIRY_BYTES / EXPIRY_BYTES);
-    if (expiring.stream().mapToInt(it -> it.getTextBytes().size() + EXPIRY_BYTES).sum()
-        >= MOST_EARLIER_EXPIRY_BYTES) {
-      return false;
+  private boolean lacksExpiries(ListHead head) {
+    return holding.hasLacksExpiriesAfter()
+        && head.getVersion().equals(held())
+        && lists.level().allows(FeatureLevel.V15);
+  }
+
+  /** Sites were sent no expiry before level 12, and kept only 100,000 before level 15. */
+  private ListUpdate.Builder expiries(ListRows rows, ListHead head) {
+    String after = holding.getLacksExpiriesAfter();
+    List<ListEntry> next = rows.annotatedAfter(head, after.getBytes(UTF_8), EXPIRIES_AT_ONCE);
+    ListExpiries.Builder more =
+        ListExpiries.newBuilder()
+            .setVersion(held())
+            .setAfter(after)
+            .setLast(next.size() < EXPIRIES_AT_ONCE);
+    for (ListEntry entry : next) {
+      more.setThrough(entry.getText());
+      if (entry.hasExpiresMs()) {
+        more.putExpiries(entry.getText(), entry.getExpiresMs());
+      }
     }
-    expiring.stream()
-        .filter(it -> ListRows.counts(head, it))
-        .forEach(it -> edits.putExpiries(it.getText(), it.getExpiresMs()));
-    return true;
+    sentRun = 0;
+    return ListUpdate.newBuilder().setExpiries(more);
   }
 
   private void add(ListEntry edit, ChangeWriter changes, ListEdits.Builder edits) {

@@ -24,8 +24,8 @@ import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.ListComparison;
-import dev.insitu.protocol.proto.ListEdits;
 import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListExpiries;
 import dev.insitu.protocol.proto.ListHeld;
 import dev.insitu.protocol.proto.ListHolding;
 import dev.insitu.protocol.proto.ListPage;
@@ -37,6 +37,7 @@ import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Script;
 import dev.insitu.testing.KnownBug;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -44,6 +45,8 @@ import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A log that has lost changes of a list, which its sites still hold. */
@@ -201,19 +204,8 @@ class LostListTest {
   void butNotOnceTheSitesHaveBeenSentThemAll() {
     log = foundedAt(1_000, FeatureLevel.V11);
     edit(entry("guest").setExpiresMs(9_000), 2_000);
-    ListHolding holding =
-        ListHolding.newBuilder()
-            .setList("hot")
-            .setHeld(log.lists().head("hot").getVersion())
-            .build();
-    apply(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(12)));
-    edit(entry("other"), 3_000);
-
-    ListUpdate update =
-        Objects.requireNonNull(
-            new ListTransfer(log.lists(), holding, new SiteWindow()).next(true, 3_000));
-    assertThat(update.getEdits().getExpiriesMap()).isEqualTo(Map.of("guest", 9_000L));
-    assertThat(update.getEdits().getAllExpiries()).isTrue();
+    apply(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(15)));
+    assertThat(expiriesSent()).isEqualTo(Map.of("guest", 9_000L));
 
     hold("s0", LOST);
     hold("s1", LOST);
@@ -223,26 +215,70 @@ class LostListTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A site takes the earlier expiries only in one update.",
-      withExceptions = KnownBug.class)
   void sitesAreSentEarlierExpiriesHoweverManyThereAre() {
     log = foundedAt(1_000, FeatureLevel.V11);
     for (int guest = 0; guest < 300; guest++) {
       edit(entry("g".repeat(250) + guest).setExpiresMs(9_000), 2_000);
     }
-    ListVersion held = log.lists().head("hot").getVersion();
-    apply(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(12)));
-    edit(entry("other"), 3_000);
+    apply(CommandBody.newBuilder().setRaiseLevel(RaiseLevel.newBuilder().setLevel(15)));
 
-    ListHolding holding = ListHolding.newBuilder().setList("hot").setHeld(held).build();
-    ListEdits edits =
-        Objects.requireNonNull(
-                new ListTransfer(log.lists(), holding, new SiteWindow()).next(true, 3_000))
-            .getEdits();
+    assertThat(expiriesSent()).hasSize(300);
+  }
 
-    assertThat(edits.getTo()).isEqualTo(log.lists().head("hot").getVersion());
-    KnownBug.breaks(() -> assertThat(edits.getExpiriesCount()).isEqualTo(300));
+  /** To a site that has the latest version, and none of its expiries. */
+  private Map<String, Long> expiriesSent() {
+    ListHolding.Builder holding =
+        ListHolding.newBuilder()
+            .setList("hot")
+            .setHeld(log.lists().head("hot").getVersion())
+            .setLacksExpiriesAfter("");
+    ListTransfer transfer = new ListTransfer(log.lists(), holding.build(), new SiteWindow());
+    Map<String, Long> sent = new HashMap<>();
+    while (transfer.hasWork()) {
+      ListExpiries more = Objects.requireNonNull(transfer.next(true, 3_000)).getExpiries();
+      assertThat(more.getAfter()).isEqualTo(holding.getLacksExpiriesAfter());
+      sent.putAll(more.getExpiriesMap());
+      transfer.onAcknowledged(
+          (more.getLast()
+                  ? holding.clearLacksExpiriesAfter()
+                  : holding.setLacksExpiriesAfter(more.getThrough()))
+              .build(),
+          3_000);
+    }
+    return sent;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void anEmptyingOutdoesAnEarlierListThatOnlyAbsentSitesKnewOf(boolean isEditedSince) {
+    empty(2, 6_000);
+    assertThat(log.catalog().extras().getFilledListsList()).isEmpty();
+    if (isEditedSince) {
+      edit(entry("late"), 7_000);
+    }
+    hold("s0", LOST);
+    hold("s1", LOST);
+
+    ListRows rows = log.lists().rows("hot");
+    assertThat(log.lists().holdersOfLostChanges(rows.head())).isEmpty();
+    assertThat(rows.page(rows.head(), "", 9)).hasSize(isEditedSince ? 1 : 0);
+    assertThat(rows.head().getVersion().getChangedMs()).isGreaterThan(LOST.getChangedMs());
+    ListHolding holding = ListHolding.newBuilder().setList("hot").setHeld(LOST).build();
+    ListUpdate update = new ListTransfer(log.lists(), holding, new SiteWindow()).next(true, 8_000);
+    assertThat(Objects.requireNonNull(update).getPiece().getRun().getId()).isEqualTo(2);
+  }
+
+  @Test
+  void butNoLaterOne() {
+    empty(2, 4_000);
+    hold("s0", LOST);
+    hold("s1", LOST);
+
+    assertThat(lost().version()).isEqualTo(LOST);
+  }
+
+  private void empty(long id, long atMs) {
+    upload(id, List.of(), commit -> commit.setAtMs(atMs).setEmptiedMs(atMs));
   }
 
   @Test

@@ -1,30 +1,33 @@
 package dev.insitu.server.audit;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.SideThreads;
 import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.AuditRecord;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.ForcedVote;
+import dev.insitu.rules.KeyedHash;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.Queue;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** Makes and searches the audit trail's records. Safe for concurrent use. */
 public final class AuditService implements AuditApi {
+  private static final int MOST_VOTE_BYTES = 1_024;
+  private static final long VOTE_EVERY_MS = 60_000;
+
   private final NodeRuntime runtime;
   private final AlertLogStateMachine state;
   private final Executor searcher =
@@ -33,13 +36,15 @@ public final class AuditService implements AuditApi {
   /** It starts at random, so that no two coordinators give their records the same place. */
   private final AtomicLong serial = new AtomicLong(ThreadLocalRandom.current().nextLong(1L << 48));
 
-  private final Queue<Act> undated = new ConcurrentLinkedQueue<>();
-  private final Queue<List<Command>> unconfirmed = new ConcurrentLinkedQueue<>();
-  private CompletableFuture<?> lastTry = completedFuture(true);
+  private final ForcedVotes own;
+
+  /** By site's member, when a forced vote of its was last logged. */
+  private final Map<String, Long> loggedMs = new ConcurrentHashMap<>();
 
   public AuditService(NodeRuntime runtime, AlertLogStateMachine state) {
     this.runtime = runtime;
     this.state = state;
+    own = new ForcedVotes(runtime);
   }
 
   /** Commands with their record, for one entry. Logging it again leaves no second record. */
@@ -67,25 +72,60 @@ public final class AuditService implements AuditApi {
     return append(recorded(List.of(), act));
   }
 
-  /**
-   * For an act that is done while the log can take nothing. It is lost if this node stops first.
-   */
-  public void noteLater(Act act) {
-    undated.add(act);
+  public void noteForcedVote(Caller by) {
+    own.add(by);
   }
 
-  /** One thread calls it, while this node is caught up. */
+  /** Call it while this node is caught up. */
   public void poll() {
-    if (!lastTry.isDone() || !runtime.clock().isSet()) {
+    String name = runtime.config().name();
+    own.due()
+        .ifPresent(vote -> append(recordOf(name, vote, "")).thenRun(() -> own.confirm(name, vote)));
+  }
+
+  /**
+   * Takes the word of a site's member that its vote was forced. A stolen one can say so too, so the
+   * record tells whose word it is, and a member adds few.
+   */
+  public void receive(String member, ForcedVote vote) {
+    boolean isMember =
+        runtime.topology().sites().stream().anyMatch(site -> site.members().contains(member));
+    if (!isMember || vote.getAtMs() <= 0 || vote.getSerializedSize() > MOST_VOTE_BYTES) {
       return;
     }
-    Optional.ofNullable(undated.poll())
-        .map(act -> recorded(List.of(), act))
-        .ifPresent(unconfirmed::add);
-    List<Command> entry = unconfirmed.peek();
-    if (entry != null) {
-      lastTry = append(entry).thenRun(unconfirmed::remove);
-    }
+    AuditRecord record = recordOf(member, vote, "as reported by " + member);
+    var unused =
+        runtime
+            .askUpToDate(() -> state.audit().holds(record))
+            .thenAccept(
+                isHeld -> {
+                  long nowMs = runtime.monotonicMs();
+                  if (isHeld) {
+                    runtime.links().send(member, ForcedVotes.messageOf(vote));
+                  } else if (loggedMs.getOrDefault(member, Long.MIN_VALUE)
+                      < nowMs - VOTE_EVERY_MS) {
+                    loggedMs.put(member, nowMs);
+                    var unusedSinceItIsRepeated = append(record);
+                  }
+                });
+  }
+
+  /** Every coordinator makes the same, so a repeat leaves no second record. */
+  private static AuditRecord recordOf(String node, ForcedVote vote, String detail) {
+    return AuditRecord.newBuilder()
+        .setAtMs(vote.getAtMs())
+        .setSerial(KeyedHash.shared(node) >>> 16)
+        .setUser(vote.getUser())
+        .setToken(vote.getToken())
+        .setKind(Act.Kind.CLUSTER.word())
+        .setName(node)
+        .setAction("force-vote")
+        .setDetail(detail)
+        .build();
+  }
+
+  private CompletableFuture<?> append(AuditRecord record) {
+    return append(List.of(new Command.Envelope(CommandBody.newBuilder().setAudit(record).build())));
   }
 
   private CompletableFuture<?> append(List<Command> entry) {

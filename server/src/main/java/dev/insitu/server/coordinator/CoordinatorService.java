@@ -7,7 +7,6 @@ import dev.insitu.api.console.OverviewCollector;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
-import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.BacktestsApi;
 import dev.insitu.api.routes.BackupsApi;
@@ -35,13 +34,16 @@ import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.coordinator.investigation.EventSearch;
 import dev.insitu.coordinator.investigation.Findings;
 import dev.insitu.coordinator.investigation.Investigator;
+import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.coordinator.sites.LostEvents;
+import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.Connections;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -72,6 +74,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
@@ -154,6 +157,8 @@ final class CoordinatorService implements CoordinatorApi {
     } else if (message instanceof Message.Envelope envelope
         && envelope.body().hasCatalogQuestion()) {
       answer(from, envelope.body().getCatalogQuestion());
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasForcedVote()) {
+      audit.receive(from, envelope.body().getForcedVote());
     } else {
       return false;
     }
@@ -224,8 +229,8 @@ final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
-  public void auditLater(Act act) {
-    audit.noteLater(act);
+  public void auditForcedVote(Caller by) {
+    audit.noteForcedVote(by);
   }
 
   @Override
@@ -428,6 +433,21 @@ final class CoordinatorService implements CoordinatorApi {
   @Override
   public OptionalLong coordinatorsTimeMs() {
     return runtime.clock().isSet() ? OptionalLong.of(runtime.nowMs()) : OptionalLong.empty();
+  }
+
+  /** A coordinator without a majority must still give its streams, and so waits only briefly. */
+  @Override
+  public CompletableFuture<OptionalLong> askingTimeMs() {
+    ListHandler known = logService.state().lists();
+    if (known.heads().isEmpty() || !runtime.clock().isSet()) {
+      return CompletableFuture.completedFuture(coordinatorsTimeMs());
+    }
+    return runtime
+        .log()
+        .barrier()
+        .copy()
+        .orTimeout(Time.CLOCKS_DIFFER_MS, TimeUnit.MILLISECONDS)
+        .handle((passed, failure) -> OptionalLong.of(known.askingMs(runtime.nowMs())));
   }
 
   @Override

@@ -4,11 +4,13 @@ import com.google.protobuf.ByteString;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.ChangeRequest;
+import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.coordinator.list.ListRows;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
@@ -89,18 +91,31 @@ final class ListUpload {
     // No version after the one that the request found is older than it, whatever the clocks say.
     ListHead latest =
         onArrival.stream().filter(it -> it.getName().equals(list)).findAny().orElseGet(rows::head);
+    boolean isExact =
+        request.firstTryMs().isPresent() && state.catalog().level().allows(FeatureLevel.V15);
     floor =
         seenMs.isPresent()
             ? rows.versionAt(latest, seenMs.getAsLong())
-            : versionWhenAsked(rows, latest, stamp, runtime::nowMs);
+            : versionWhenAsked(
+                rows,
+                latest,
+                stamp,
+                isExact ? request.firstTryMs() : OptionalLong.empty(),
+                runtime::nowMs);
   }
 
-  /** The last version that may have been confirmed before the client asked. */
+  /**
+   * The last version that may have been confirmed before the client asked.
+   *
+   * @param askedMs an {@linkplain ListHandler#askingMs instant} that needs no allowance for clocks
+   */
   static ListVersion versionWhenAsked(
-      ListRows rows, ListHead head, RequestStamp stamp, LongSupplier nowMs) {
+      ListRows rows, ListHead head, RequestStamp stamp, OptionalLong askedMs, LongSupplier nowMs) {
     if (head.getVersion().getChangedMs() > nowMs.getAsLong() + Time.CLOCKS_DIFFER_MS) {
       // Cluster time was set back, so the versions' dates say nothing.
       return head.getVersion();
+    } else if (askedMs.isPresent()) {
+      return rows.versionAt(head, askedMs.getAsLong());
     }
     ListVersion version = rows.versionAt(head, stamp.getEarliestMs() + Time.CLOCKS_DIFFER_MS);
     if (!version.equals(rows.versionAt(head, stamp.getLatestMs() + Time.CLOCKS_DIFFER_MS))) {
@@ -138,7 +153,8 @@ final class ListUpload {
       if (start.isMade()) {
         return;
       }
-      Command commit = stageAll(head, base, difference, changedMs);
+      Command commit =
+          stageAll(head, base, difference, dated(changedMs, mayEmpty && base.changes() == 0));
       Act act = new Act(by, Act.Kind.LIST, list, "put", "entries: " + base.changes());
       ChangeTry end =
           changes.tryOf(stamp, new Change(content, List.of(commit), List.of(act), explain));
@@ -151,7 +167,10 @@ final class ListUpload {
     }
   }
 
-  /** Emptying a list that the log takes for unfilled makes no version, and so outdoes none. */
+  /**
+   * Emptying a list that the log takes for unfilled outdoes a site's version only from level 15. A
+   * new log knows the cluster's level once a site has answered.
+   */
   static boolean mayBeFilledAtSites(AlertLogStateMachine state, String list) {
     return state.awaitsSiteSinceMs().isPresent()
         && !state.catalog().extras().getFilledListsList().contains(list);
@@ -177,11 +196,12 @@ final class ListUpload {
   }
 
   /** Logs the pieces, and returns the command that ends the upload. */
-  private Command stageAll(ListHead head, PieceFile base, PieceFile difference, long changedMs)
+  private Command stageAll(
+      ListHead head, PieceFile base, PieceFile difference, CommitListUpload.Builder commit)
       throws IOException, InterruptedException {
     boolean differs = head.getUpload() == id && writeDifference(head, base, difference);
     if (stage(id, base) && (!differs || stage(id + 1, difference))) {
-      CommitListUpload.Builder commit = dated(changedMs).setList(list).setBase(base.asRun(id));
+      commit.setList(list).setBase(base.asRun(id));
       return ListCommands.commit(differs ? commit.setDifference(difference.asRun(id + 1)) : commit);
     }
     awaitOtherTry();
@@ -190,9 +210,12 @@ final class ListUpload {
   }
 
   /** Sites take only a later version than their own, which limits how far one is dated back. */
-  private CommitListUpload.Builder dated(long editedMs) {
+  private CommitListUpload.Builder dated(long editedMs, boolean empties) {
     long nowMs = runtime.nowMs();
     CommitListUpload.Builder commit = CommitListUpload.newBuilder();
+    if (empties && state.catalog().level().allows(FeatureLevel.V15)) {
+      commit.setEmptiedMs(nowMs);
+    }
     if (editedMs >= nowMs) {
       return commit.setAtMs(nowMs);
     }

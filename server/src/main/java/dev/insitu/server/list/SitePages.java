@@ -80,7 +80,10 @@ final class SitePages {
     if (!first.getChanges().equals(second.getChanges())) {
       throw new IOException("the sites give different entries for the same version");
     }
-    ListPage.Builder agreed = first.toBuilder().clearExpiries();
+    ListPage.Builder agreed =
+        first.toBuilder()
+            .clearExpiries()
+            .setAllExpiries(first.getAllExpiries() && second.getAllExpiries());
     first.getExpiriesMap().entrySet().stream()
         .filter(second.getExpiriesMap().entrySet()::contains)
         .forEach(expiry -> agreed.putExpiries(expiry.getKey(), expiry.getValue()));

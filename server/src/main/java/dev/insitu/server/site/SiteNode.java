@@ -8,6 +8,7 @@ import dev.insitu.api.routes.Seen;
 import dev.insitu.api.routes.SiteApi;
 import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSource;
+import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.ingest.Intake;
@@ -22,6 +23,7 @@ import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.rules.Schema;
 import dev.insitu.server.alertlog.WitnessFile;
+import dev.insitu.server.audit.ForcedVotes;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -121,6 +123,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final IngestGate gate;
   private final SkippedRows skippedRows;
   private final CatalogQuestions catalogQuestions;
+  private final ForcedVotes forcedVotes;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private final BacktestWorker backtests;
   private boolean leading;
@@ -159,6 +162,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     archives = new ArchiveStore(config.data().resolve("archive"));
     site.keepArchivesIn(archives);
     catalogQuestions = new CatalogQuestions(runtime);
+    forcedVotes = new ForcedVotes(runtime);
     senders = new SenderWitnesses(runtime, site);
     backtests =
         new BacktestWorker(
@@ -323,6 +327,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       lookUp(from, envelope.body().getEventQuestions());
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasCatalogAnswer()) {
       catalogQuestions.receive(from, envelope.body().getCatalogAnswer());
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasForcedVote()) {
+      witnessThread.execute(() -> forcedVotes.confirm(from, envelope.body().getForcedVote()));
     } else if (message instanceof Message.Envelope envelope
         && envelope.body().hasBacktestQuestion()) {
       if (mayShowEventsTo(from)) {
@@ -400,6 +406,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     }
     saves.poll();
     backtests.poll();
+    forcedVotes.tellCoordinators();
   }
 
   @Override
@@ -471,6 +478,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
                     "That may not have reached the log. If so, run the command again", failure);
               }
             });
+  }
+
+  @Override
+  public void auditForcedVote(Caller by) {
+    forcedVotes.add(by);
   }
 
   @Override

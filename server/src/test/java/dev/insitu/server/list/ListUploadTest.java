@@ -18,10 +18,9 @@ import dev.insitu.protocol.proto.RequestStamp;
 import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
-import dev.insitu.testing.KnownBug;
 import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What an upload replaces. It has only a date, and arrives after all edits. */
 class ListUploadTest {
@@ -33,6 +32,8 @@ class ListUploadTest {
           500);
 
   private final AlertLogStateMachine log = Casework.openLog(TOPOLOGY, new InMemoryStore());
+
+  private long askedMs = ASKED_MS;
 
   ListUploadTest() {
     List<Schema> streams = Script.parse("CREATE STREAM calls (caller TEXT);").streams();
@@ -48,14 +49,11 @@ class ListUploadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A fast clock gives an earlier edit the same date.",
-      withExceptions = KnownBug.class)
   void soDoesOneThatCameAMomentAfter() {
     add("later", ASKED_MS + 100);
     long replacedMs = lastReplacedMs();
 
-    KnownBug.breaks(() -> assertThat(replacedMs).isEqualTo(ASKED_MS - 100));
+    assertThat(replacedMs).isEqualTo(ASKED_MS - 100);
   }
 
   @Test
@@ -69,11 +67,21 @@ class ListUploadTest {
     assertThat(ListUpload.mayBeFilledAtSites(log, "other")).isFalse();
   }
 
+  @Test
+  void oneThatAFastClockHadDatedAheadIsReplaced() {
+    add("ahead", ASKED_MS + 200);
+    askedMs = log.lists().askingMs(ASKED_MS);
+    add("later", ASKED_MS + 1);
+
+    assertThat(lastReplacedMs()).isEqualTo(ASKED_MS + 200);
+  }
+
   private long lastReplacedMs() {
     ListRows rows = log.lists().rows("hot");
     RequestStamp stamp =
         RequestStamp.newBuilder().setEarliestMs(ASKED_MS).setLatestMs(ASKED_MS).build();
-    return ListUpload.versionWhenAsked(rows, rows.head(), stamp, () -> ASKED_MS + 5_000)
+    return ListUpload.versionWhenAsked(
+            rows, rows.head(), stamp, OptionalLong.of(askedMs), () -> ASKED_MS + 5_000)
         .getChangedMs();
   }
 

@@ -6,6 +6,7 @@ import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.ListAnchor;
 import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListExpiries;
 import dev.insitu.protocol.proto.ListHolding;
 import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
@@ -71,7 +72,7 @@ final class HeldList {
       new Use(ListVersion.getDefaultInstance(), Contents.EMPTY, 0, 0);
 
   final String name;
-  final Expiries expiries = new Expiries();
+  final Expiries expiries;
   private final PagedLog pages;
 
   /** The oldest first. */
@@ -88,6 +89,7 @@ final class HeldList {
   HeldList(String name, PagedLog pages) {
     this.name = name;
     this.pages = pages;
+    expiries = new Expiries(pages);
   }
 
   boolean isFilled() {
@@ -126,6 +128,7 @@ final class HeldList {
           .setPieces(transfer.run() == null ? 0 : transfer.run().pieces())
           .setThrough(transfer.through());
     }
+    expiries.lackingAfter().filter(entry -> isFilled()).ifPresent(holding::setLacksExpiriesAfter);
     return holding.build();
   }
 
@@ -153,6 +156,7 @@ final class HeldList {
       case PIECE -> add(update.getPiece(), place);
       case EDITS -> add(update.getEdits(), place, nextSeq, nextPublicSeq);
       case COPY -> copy(update.getCopy(), place);
+      case EXPIRIES -> add(update.getExpiries());
       case KIND_NOT_SET -> throw new UnknownFormatException("an update of the list " + name);
     }
   }
@@ -244,6 +248,12 @@ final class HeldList {
     }
   }
 
+  private void add(ListExpiries more) {
+    if (isFilled() && transfer == null && more.getVersion().equals(latest().version())) {
+      expiries.add(more);
+    }
+  }
+
   /** The first piece drops any transfer, since a replay from there would lack its beginning. */
   private void copy(ListPiece piece, Anchor place) {
     Use latest = latest();
@@ -251,7 +261,7 @@ final class HeldList {
     transfer = begins ? null : transfer;
     if (begins && isFilled()) {
       SortedRun run = new SortedRun(pages, piece.getRun());
-      expiries.beginCopy();
+      expiries.beginCopy(piece);
       copy = new Copy(run, latest.contents().withCopy(run), place);
       uses.set(
           uses.size() - 1,
@@ -266,7 +276,6 @@ final class HeldList {
       return;
     }
     expiries.copy(piece.getExpiriesMap(), copy.run().isComplete());
-    expiries.noteSentAll(piece.getAllExpiries());
     if (copy.run().isComplete()) {
       copy.contents().finishCopy();
       anchor = copy.anchor();

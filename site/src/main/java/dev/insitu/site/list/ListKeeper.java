@@ -101,6 +101,7 @@ public final class ListKeeper {
   private boolean accepts(ListUpdate update) {
     return lists.isKnown(update.getList())
         && (update.hasPiece()
+            || (update.hasExpiries() && !lists.named(update.getList()).expiries.areAll())
             || (update.hasEdits()
                 && (!update.getEdits().getComplete()
                     || update.getEdits().getTo().getChangedMs()
@@ -176,7 +177,7 @@ public final class ListKeeper {
     return nowMs - anchor.atMs()
             >= (list.isFilled() && bytes < SMALL_BYTES ? SMALL_COPY_EVERY_MS : keptMs / 2)
         || layers.size() > MOST_LAYERS
-        || edits > MOST_EDITS;
+        || Math.max(edits, list.expiries.edits()) > MOST_EDITS;
   }
 
   private void beginCopy(HeldList list, long nowMs) {
@@ -199,7 +200,8 @@ public final class ListKeeper {
             .setLast(!copy.entries().hasNext());
     piece
         .putAllExpiries(copy.list().expiries.of(piece.getChanges()))
-        .setAllExpiries(copy.list().expiries.areAll());
+        .setAllExpiries(copy.list().expiries.areAll())
+        .setExpiriesThrough(copy.list().expiries.lackingAfter().orElse(""));
     pieceInFlight =
         log.apply(
             ListUpdate.newBuilder()

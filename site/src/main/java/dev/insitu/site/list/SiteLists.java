@@ -29,6 +29,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /** The lists in a site's log. Every member follows them, even before its first checkpoint. */
@@ -199,7 +200,7 @@ public final class SiteLists {
     }
     list(update.getList()).apply(index, update, nextSeq, nextPublicSeq);
     ListPiece piece = update.hasCopy() ? update.getCopy() : update.getPiece();
-    if (!update.hasEdits() && (piece.getNumber() == 0 || piece.getLast())) {
+    if ((update.hasCopy() || update.hasPiece()) && (piece.getNumber() == 0 || piece.getLast())) {
       recount();
     }
   }
@@ -289,7 +290,11 @@ public final class SiteLists {
   /** Drops the versions of the events before this number. */
   public void expireBefore(long seq) {
     lists.values().forEach(list -> list.expireBefore(seq));
-    pages.discardBefore(runs().mapToLong(run -> run.firstPosition).reduce(pages.end(), Math::min));
+    pages.discardBefore(
+        LongStream.concat(
+                runs().mapToLong(run -> run.firstPosition),
+                lists.values().stream().mapToLong(list -> list.expiries.firstPosition()))
+            .reduce(pages.end(), Math::min));
     recount();
   }
 
@@ -314,7 +319,7 @@ public final class SiteLists {
             .filter(Edits.class::isInstance)
             .mapToLong(Layer::size)
             .sum();
-    long expiries = lists.values().stream().mapToLong(list -> list.expiries.size()).sum();
+    long expiries = lists.values().stream().mapToLong(list -> list.expiries.inHeap()).sum();
     heldBytes =
         runs().mapToLong(SortedRun::heldBytes).sum() + (edits + expiries) * Edits.BYTES_EACH;
   }

@@ -7,6 +7,7 @@ import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListExpiries;
 import dev.insitu.protocol.proto.ListPage;
 import dev.insitu.protocol.proto.ListPageQuestion;
 import dev.insitu.protocol.proto.ListPiece;
@@ -20,6 +21,7 @@ import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -64,6 +66,8 @@ class SiteListsTest {
         dated
             .getCopyBuilder()
             .clearExpiries()
+            .setAllExpiries(lists.named(LIST).expiries.areAll())
+            .setExpiriesThrough(lists.named(LIST).expiries.lackingAfter().orElse(""))
             .putAllExpiries(lists.named(LIST).expiries.of(given.getCopy().getChanges()));
       }
       ListUpdate update = dated.build();
@@ -107,6 +111,51 @@ class SiteListsTest {
     assertThat(whole.getExpiriesMap()).containsOnlyKeys("a", "b");
   }
 
+  @Test
+  void allExpiriesAreGivenBackHoweverManyThereAre() {
+    Map<String, Long> expiries = new HashMap<>();
+    LongStream.range(0, 120_000).forEach(guest -> expiries.put("g" + guest, 1_000 + guest));
+    Member member = copiedAfter(expiries);
+    member.apply(adding(2, Map.of("g7", 5L)));
+    expiries.put("g7", 5L);
+    member.lists.expireBefore(Long.MAX_VALUE);
+
+    Map<String, Long> given = new HashMap<>();
+    ListPageQuestion.Builder question = ListPageQuestion.newBuilder().setList(LIST);
+    for (ListPage page = member.lists.answer(question.build());
+        page.getExpiriesCount() > 0;
+        page = member.lists.answer(question.build())) {
+      assertThat(page.getAllExpiries()).isTrue();
+      given.putAll(page.getExpiriesMap());
+      question.setAfter(Collections.max(page.getExpiriesMap().keySet()));
+    }
+    assertThat(given.equals(expiries)).isTrue();
+    assertThat(member.lists.heldBytes()).isLessThan(expiries.size() * 64L);
+  }
+
+  @Test
+  void thoseOfACopyLapseTooUnlessTheyWereRenewed() {
+    Member member = copiedAfter(Map.of("a", 1_000L, "b", 2_000L, "c", 500_000L, "d", 900_000L));
+    member.lists.lapse(6_000, 10, 10);
+    assertThat(member.lists.entries(LIST, "", 9)).containsExactly("b", "c", "d");
+
+    member.apply(adding(2, Map.of("b", 900_000L)));
+    member.lists.lapse(505_000, 20, 20);
+    assertThat(member.lists.entries(LIST, "", 9)).containsExactly("b", "d");
+  }
+
+  private Member copiedAfter(Map<String, Long> expiries) {
+    random = new SplittableRandom(1);
+    Member member = new Member();
+    member.lists.noteIndex(0);
+    member.lists.beginAt(ListAnchors.getDefaultInstance(), 0, 0);
+    member.apply(adding(1, expiries));
+    ListRun run = ListRun.newBuilder().setId(1).setChanges(expiries.size()).build();
+    pieces(run, member.held(), sorted(expiries.keySet()), ListUpdate.Builder::setCopy)
+        .forEach(member::apply);
+    return member;
+  }
+
   private static ListUpdate adding(int version, Map<String, Long> expiries) {
     ListUpdate.Builder update = ListUpdate.newBuilder().setList(LIST);
     update
@@ -114,7 +163,7 @@ class SiteListsTest {
         .setFrom(ListVersion.newBuilder().setNumber(version - 1))
         .setTo(ListVersion.newBuilder().setNumber(version))
         .setComplete(true)
-        .setChanges(ChangeWriter.piece(sorted(expiries.keySet()), 100))
+        .setChanges(ChangeWriter.piece(sorted(expiries.keySet()), Integer.MAX_VALUE))
         .putAllExpiries(expiries)
         .setAllExpiries(true);
     return update.build();
@@ -204,6 +253,17 @@ class SiteListsTest {
     ListVersion held = member.held();
     Set<String> old = versions.get(held);
     int kind = random.nextInt(4);
+    Expiries known = member.lists.named(LIST).expiries;
+    if (!known.areAll() && random.nextInt(4) == 0) {
+      ListExpiries.Builder more =
+          ListExpiries.newBuilder()
+              .setVersion(held)
+              .setAfter(known.lackingAfter().orElseThrow())
+              .setThrough(text())
+              .setLast(random.nextInt(4) == 0);
+      old.stream().limit(3).forEach(text -> more.putExpiries(text, random.nextInt(99)));
+      return List.of(ListUpdate.newBuilder().setList(LIST).setExpiries(more).build());
+    }
     ListRun.Builder run = ListRun.newBuilder().setId(++runs).setChanges(random.nextInt(400));
     if (kind == 0) {
       return pieces(run.build(), held, sorted(old), ListUpdate.Builder::setCopy);
