@@ -16,6 +16,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
@@ -26,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -41,10 +43,29 @@ import picocli.CommandLine.Option;
  */
 @CommandLine.Command(name = "one-site", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class Flood implements Callable<Integer> {
-  static final String HEADER = "caller,callee,duration,premium,abroad\n";
+  private static final String HEADER = "caller,callee,duration,premium,abroad\n";
 
   private static final int IN_FLIGHT = 64;
   private static final Body END = new Body(0, Long.MAX_VALUE, new byte[0]);
+
+  /** How rows are identified. Either id is 32 random hex digits, in the row's last cell. */
+  enum Ids {
+    NONE(""),
+    /** The stream has the further column record_id, with UNIQUE. */
+    UNIQUE("record_id"),
+    /** Each row brings an id, as those of files do. */
+    BROUGHT("@id");
+
+    final String field;
+
+    Ids(String field) {
+      this.field = field;
+    }
+
+    String header() {
+      return this == NONE ? HEADER : HEADER.strip() + "," + field + "\n";
+    }
+  }
 
   private record Body(long number, long dueMs, byte[] bytes) {}
 
@@ -78,6 +99,9 @@ public final class Flood implements Callable<Integer> {
   @Option(names = "--ndjson", description = "Send NDJSON instead of CSV.")
   private boolean ndjson;
 
+  @Option(names = "--ids", description = "${COMPLETION-CANDIDATES}")
+  private Ids ids = Ids.NONE;
+
   @Option(names = "--every", description = "The seconds that each line covers.")
   private int lineSeconds = 10;
 
@@ -95,7 +119,11 @@ public final class Flood implements Callable<Integer> {
   private long printedMs;
 
   public static void main(String[] arguments) {
-    System.exit(new CommandLine(new Flood()).setOverwrittenOptionsAllowed(true).setCaseInsensitiveEnumValuesAllowed(true).execute(arguments));
+    System.exit(
+        new CommandLine(new Flood())
+            .setOverwrittenOptionsAllowed(true)
+            .setCaseInsensitiveEnumValuesAllowed(true)
+            .execute(arguments));
   }
 
   @Override
@@ -256,7 +284,7 @@ public final class Flood implements Callable<Integer> {
   }
 
   private void write(BlockingQueue<Body> bodies) {
-    String header = (fillMinutes > 0 ? "time," : "") + HEADER;
+    String header = (fillMinutes > 0 ? "time," : "") + ids.header();
     StringBuilder text = new StringBuilder();
     try {
       int rows = 0;
@@ -289,11 +317,11 @@ public final class Flood implements Callable<Integer> {
     if (fillMinutes > 0) {
       text.append(ndjson ? "\"time\":" : "").append(zeroMs + call.time()).append(',');
     }
-    appendValues(text, call, ndjson);
+    appendValues(text, call, ndjson, ids);
   }
 
   /** Writes the rest of a row. */
-  static void appendValues(StringBuilder text, Event call, boolean ndjson) {
+  static void appendValues(StringBuilder text, Event call, boolean ndjson, Ids ids) {
     for (int column = 0; column < call.values().size(); column++) {
       text.append(column == 0 ? "" : ",");
       if (ndjson) {
@@ -311,6 +339,12 @@ public final class Flood implements Callable<Integer> {
         text.append(100_000 + places).setCharAt(start, text.charAt(start + 1));
         text.setCharAt(start + 1, '.');
       }
+    }
+    if (ids != Ids.NONE) {
+      text.append(ndjson ? ",\"" + ids.field + "\":\"" : ",")
+          .append(HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()))
+          .append(HexFormat.of().toHexDigits(ThreadLocalRandom.current().nextLong()))
+          .append(ndjson ? "\"" : "");
     }
     text.append(ndjson ? "}\n" : "\n");
   }

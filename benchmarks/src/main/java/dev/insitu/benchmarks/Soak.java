@@ -1,13 +1,14 @@
 package dev.insitu.benchmarks;
 
-import dev.insitu.lab.traffic.Scenario;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.management.ThreadMXBean;
 import dev.insitu.host.Folders;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
+import dev.insitu.ingest.RowNotes;
 import dev.insitu.lab.traffic.CarrierRules;
+import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
@@ -19,11 +20,13 @@ import dev.insitu.protocol.message.Network;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.server.site.ArchiveStore;
 import dev.insitu.server.site.ScratchPages;
 import dev.insitu.site.Site;
+import dev.insitu.site.ids.IdLimits;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import java.io.BufferedInputStream;
@@ -36,9 +39,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -63,6 +68,13 @@ public final class Soak implements Network, Callable<Integer> {
       "CREATE RULE month ON calls PARTITION BY caller WITHIN %d DAYS WHERE %s HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
 
   private static final long INDEX_BYTES = Runtime.getRuntime().maxMemory() / 4;
+
+  private static final long ID_PAGE_BYTES = 4 << 20;
+
+  /** So many rows are sent again, and one batch in so many is among them. */
+  private static final int REPEATED_ROWS = 50_000;
+
+  private static final int BATCHES_PER_REPEAT = 200;
 
   enum Format {
     CSV,
@@ -89,12 +101,18 @@ public final class Soak implements Network, Callable<Integer> {
   @Option(names = "--format")
   private Format format = Format.CSV;
 
+  @Option(
+      names = "--ids",
+      description = "${COMPLETION-CANDIDATES}. Some batches then come again at the end.")
+  private Flood.Ids ids = Flood.Ids.NONE;
+
   @Option(names = "--rules", description = "So many random rules instead of the examples.")
   private int randomRules;
 
   @Option(
       names = "--days",
-      description = "Adds a rule of so many days, fills its window first, and retunes it at the end.")
+      description =
+          "Adds a rule of so many days, fills its window first, and retunes it at the end.")
   private int days = -1;
 
   @Option(names = "--where", description = "What that rule reads.")
@@ -103,6 +121,8 @@ public final class Soak implements Network, Callable<Integer> {
   private final Queue<byte[]> log = new ArrayDeque<>();
   private final Meter parsing = new Meter();
   private final Meter core = new Meter();
+  private final ArrayDeque<String> toRepeat = new ArrayDeque<>();
+  private Schema stream = Traffic.CALLS;
   private long index;
   private long trimIndex;
   private long startMs;
@@ -139,35 +159,50 @@ public final class Soak implements Network, Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    if (ids == Flood.Ids.UNIQUE) {
+      stream =
+          stream
+              .with(new Schema.Column(ids.field, Schema.Type.TEXT))
+              .withUnique(List.of(ids.field));
+    }
     Path folder = Files.createTempDirectory("soak");
     Path file = Files.createTempFile("soak", ".log");
     long pageBytes = Runtime.getRuntime().maxMemory() / 16;
     Path copy = Files.createTempDirectory("soak");
     Path archive = Files.createTempDirectory("soak");
-    try (var pages = new ScratchPages(folder, pageBytes);
+    try (var pages = new ScratchPages(folder.resolve("events"), pageBytes);
+        var idPages = new ScratchPages(folder.resolve("ids"), ID_PAGE_BYTES);
         var archives = new ArchiveStore(archive);
         var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
-      Site site = site(pages, archives);
+      Site site = site(pages, idPages, archives);
       play(site, out);
       trimIndex = site.trimIndex();
       archives.saveCopy(copy);
       System.out.printf("archive: %,d bytes%n", archives.bytes());
+      try (Stream<Path> files = Files.walk(folder)) {
+        System.out.printf(
+            "scratch: %,d bytes%n", files.mapToLong(it -> it.toFile().length()).sum());
+      }
     }
-    try (var pages = new ScratchPages(folder, pageBytes);
+    try (var pages = new ScratchPages(folder.resolve("events"), pageBytes);
+        var idPages = new ScratchPages(folder.resolve("ids"), ID_PAGE_BYTES);
         var archives = new ArchiveStore(archive);
         var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       if (days >= 0) {
-        core.time(() -> archives.loadCopy(copy));
+        long startNanos = THREADS.getCurrentThreadCpuTime();
+        archives.loadCopy(copy);
+        core.nanos += THREADS.getCurrentThreadCpuTime() - startNanos;
       }
-      replay(site(pages, archives), in);
+      replay(site(pages, idPages, archives), in);
     }
+    Folders.delete(folder);
     Folders.delete(copy);
     Folders.delete(archive);
     Files.delete(file);
     return 0;
   }
 
-  private Site site(ScratchPages pages, ArchiveStore archives) {
+  private Site site(ScratchPages pages, ScratchPages idPages, ArchiveStore archives) {
     Topology topology =
         new Topology(
             IntStream.range(0, 400)
@@ -183,6 +218,7 @@ public final class Soak implements Network, Callable<Integer> {
             this,
             entry -> CompletableFuture.completedFuture(log.add(entry)));
     site.limitIndexes(INDEX_BYTES);
+    site.keepIdsOn(idPages, IdLimits.USUAL);
     site.keepArchivesIn(archives);
     return site;
   }
@@ -202,27 +238,44 @@ public final class Soak implements Network, Callable<Integer> {
           LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month)
               .keeping(new LaneSpec.Keep(longRule(), Time.MIN_TIME)));
     }
-    return new Message.Catalog(1, 0, script.streams(), lanes);
+    return new Message.Catalog(1, 0, List.of(stream), lanes);
   }
 
-private String longRule() { return LONG_RULE.formatted(Math.max(1, days), where); }
+  private String longRule() {
+    return LONG_RULE.formatted(Math.max(1, days), where);
+  }
 
-/** Gives the long rule a second version, and times its way through the archive. */
-private void retune(Site site, long nowMs, DataOutputStream out) throws IOException {
-List<LaneSpec> lanes = new ArrayList<>(site.catalog().lanes());
-LaneSpec lane = lanes.remove(lanes.size() - 1);
-LaneSpec.Member first = lane.members().get(0);
-lanes.add(lane.with(List.of(first, new LaneSpec.Member(1, first.text().replace("100000000", "90000000"), 2, first.filter(), nowMs, Time.MAX_TIME, false))));
-site.receive("c0", new Message.Catalog(2, 0, site.catalog().streams(), lanes));
-long atMs = nowMs;
-for (core.longestNanos = 0; atMs < nowMs + 2_000 || !site.rules().lagging().isEmpty(); atMs += 10) {
-long pollMs = atMs;
-core.time(() -> site.poll(pollMs));
-applyAll(site, out);
-}
-System.out.printf("a new version takes %.1f s of the core; longest task %d ms%n", core.nanos / 1e9, core.longestNanos / 1_000_000);
-core.take(1);
-}
+  /** Gives the long rule a second version, and times its way through the archive. */
+  private void retune(Site site, long nowMs, DataOutputStream out) throws IOException {
+    List<LaneSpec> lanes = new ArrayList<>(site.catalog().lanes());
+    LaneSpec lane = lanes.remove(lanes.size() - 1);
+    LaneSpec.Member first = lane.members().get(0);
+    lanes.add(
+        lane.with(
+            List.of(
+                first,
+                new LaneSpec.Member(
+                    1,
+                    first.text().replace("100000000", "90000000"),
+                    2,
+                    first.filter(),
+                    nowMs,
+                    Time.MAX_TIME,
+                    false))));
+    site.receive("c0", new Message.Catalog(2, 0, site.catalog().streams(), lanes));
+    long atMs = nowMs;
+    for (core.longestNanos = 0;
+        atMs < nowMs + 2_000 || !site.rules().lagging().isEmpty();
+        atMs += 10) {
+      long pollMs = atMs;
+      core.time(() -> site.poll(pollMs));
+      applyAll(site, out);
+    }
+    System.out.printf(
+        "a new version takes %.1f s of the core; longest task %d ms%n",
+        core.nanos / 1e9, core.longestNanos / 1_000_000);
+    core.take(1);
+  }
 
   private void play(Site site, DataOutputStream out) throws IOException {
     site.onLeadership(true);
@@ -242,14 +295,20 @@ core.take(1);
       long events = 0;
       for (core.longestNanos = 0; nowMs < lineMs; events += batchEvents) {
         text.setLength(0);
-        text.append(format == Format.CSV ? Flood.HEADER : "");
+        text.append(format == Format.CSV ? ids.header() : "");
         for (int row = 0; row < batchEvents; row++) {
           Event call = calls.next();
           nowMs = call.time() + 1;
           Flood.appendValues(
-              text.append(format == Format.CSV ? "" : "{"), call, format != Format.CSV);
+              text.append(format == Format.CSV ? "" : "{"), call, format != Format.CSV, ids);
         }
         save(site, text.toString(), startMs + nowMs, out);
+        if (ids != Flood.Ids.NONE && events / batchEvents % BATCHES_PER_REPEAT == 0) {
+          toRepeat.add(text.toString());
+          if (toRepeat.size() > Math.max(1, REPEATED_ROWS / batchEvents)) {
+            toRepeat.remove();
+          }
+        }
         core.longestNanos = nowMs < WARM_MS && lineMs > WARM_MS ? 0 : core.longestNanos;
       }
       System.gc();
@@ -262,8 +321,34 @@ core.take(1);
           site.heldBytes() >> 20,
           statements,
           parsing.take(events),
-          core.take(events), core.longestNanos / 1_000_000); }
-if (days >= 0) { retune(site, startMs + nowMs, out); }
+          core.take(events),
+          core.longestNanos / 1_000_000);
+    }
+    if (!toRepeat.isEmpty()) {
+      repeat(site, startMs + nowMs, out);
+    }
+    if (days >= 0) {
+      retune(site, startMs + nowMs, out);
+    }
+  }
+
+  /** Sends earlier rows again, in their order and then at random. The first round is to warm up. */
+  private void repeat(Site site, long nowMs, DataOutputStream out) throws IOException {
+    String header = format == Format.CSV ? ids.header() : "";
+    List<String> rows = new ArrayList<>();
+    toRepeat.forEach(text -> text.substring(header.length()).lines().forEach(rows::add));
+    long saved = site.savedEvents();
+    for (String order : List.of("at first", "in order", "at random")) {
+      if (order.equals("at random")) {
+        Collections.shuffle(rows, new Random(1));
+      }
+      for (int from = 0; from < rows.size(); from += batchEvents) {
+        save(site, header + String.join("\n", rows.subList(from, from + batchEvents)), nowMs, out);
+      }
+      System.out.printf(
+          "a repeat %s takes %s in the core; %d were saved%n",
+          order, core.take(rows.size()), site.savedEvents() - saved);
+    }
   }
 
   /**
@@ -273,8 +358,7 @@ if (days >= 0) { retune(site, startMs + nowMs, out); }
     if (days <= 0) {
       return;
     }
-    Evaluator month =
-        Evaluator.of(Script.parseRule(longRule(), List.of(Traffic.CALLS)));
+    Evaluator month = Evaluator.of(Script.parseRule(longRule(), List.of(Traffic.CALLS)));
     Iterator<Event> calls = Flood.calls(scenario, rate);
     List<Event> sample = Stream.generate(calls::next).limit(60L * rate).toList();
     List<Event> relevant = sample.stream().filter(month::isRelevant).toList();
@@ -314,8 +398,12 @@ if (days >= 0) { retune(site, startMs + nowMs, out); }
     byte[][] encoded = new byte[1][];
     parsing.time(
         () -> {
+          Intake intake = new Intake("s0", stream, nowMs, 0).takingIds(true);
+          RowNotes.Builder notes = new RowNotes.Builder(intake);
+          List<Event> events = parse(bodies, intake, notes);
           batch[0] =
-              new Batch(Traffic.CALLS, new Batch.Identity(index, 0, 0), 0, parse(bodies, nowMs));
+              new Batch(stream, new Batch.Identity(index, 0, 0), 0, events)
+                  .withNotes(notes.build());
           encoded[0] = BatchCodec.encode(batch[0]);
         });
     core.time(() -> site.poll(nowMs));
@@ -328,13 +416,16 @@ if (days >= 0) { retune(site, startMs + nowMs, out); }
     applyAll(site, out);
   }
 
-  private List<Event> parse(List<byte[]> bodies, long nowMs) {
-    Intake intake = new Intake("s0", Traffic.CALLS, nowMs, 0);
+  private List<Event> parse(List<byte[]> bodies, Intake intake, RowNotes.Builder notes) {
     if (format != Format.KAFKA) {
-      return BatchFormat.valueOf(format.name()).decode(bodies.get(0), intake);
+      return BatchFormat.valueOf(format.name()).decode(bodies.get(0), intake, notes);
     }
     List<Event> events = new ArrayList<>();
-    bodies.forEach(body -> events.addAll(BatchFormat.decodeRecord(body, intake, name -> {})));
+    for (byte[] body : bodies) {
+      RowNotes.Builder own = new RowNotes.Builder(intake);
+      events.addAll(BatchFormat.decodeRecord(body, intake, own, name -> {}));
+      notes.addAll(events.size(), own);
+    }
     return events;
   }
 
