@@ -29,7 +29,7 @@ public final class RowMarks {
   }
 
   /** The ids may end before the rows do. */
-  static RowMarks of(int rows, BitSet untimed, @Nullable RowId[] ids) {
+  public static RowMarks of(int rows, BitSet untimed, @Nullable RowId[] ids) {
     int width = ids.length > 0 ? WIDTH_WITH_IDS : untimed.isEmpty() ? 0 : 1;
     ByteWriter out = new ByteWriter(rows * width);
     RowId none = new RowId(0, 0);

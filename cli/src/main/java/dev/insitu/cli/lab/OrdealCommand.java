@@ -34,7 +34,8 @@ public final class OrdealCommand implements Callable<Integer> {
               + " those from 970000000000 on have rules with SETTLE,"
               + " those from 980000000000 on have takeovers that come faster than loads end,"
               + " those from 990000000000 on have failing appends and slow background work,"
-              + " and those from 2000000000000 on mix those features with removed sites, lost events and restored logs.")
+              + " those from 2000000000000 on mix those features with removed sites, lost events and restored logs,"
+              + " and those from 3000000000000 on also deliver records twice.")
   long seed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")

@@ -52,6 +52,7 @@ public final class Checker {
   private static Verdict judge(History history, long endMs) {
     List<Violation> violations = new ArrayList<>(history.breaches);
     SavedCheck.run(history, violations);
+    history.ids().run(history, violations);
     StatusCheck.run(history, violations);
     PreparationCheck.run(history, endMs, violations);
     List<Sighting> log = new ArrayList<>(agreedLog(history, violations));

@@ -106,6 +106,8 @@ public final class History {
   final List<Preparation> preparations = new ArrayList<>();
   final Map<Source, List<Saved>> saved = new LinkedHashMap<>();
 
+  private final IdCheck ids = new IdCheck();
+
   /** Fingerprints by seq, which spares a second copy of every event. */
   final Map<Source, Long2LongMap> served = new HashMap<>();
 
@@ -180,6 +182,16 @@ public final class History {
           .computeIfAbsent(new Source(stream, event.event().site()), unused -> new ArrayList<>())
           .add(new Saved(event, ackedAtMs));
     }
+  }
+
+  /** Where senders whose records have ids tell of those. */
+  public IdCheck ids() {
+    return ids;
+  }
+
+  /** How often an operator has given up events of this site so far. */
+  public synchronized int lossesAt(String site) {
+    return (int) losses.stream().filter(loss -> loss.site().equals(site)).count();
   }
 
   /** A page of a site's events as read back at the end. Read all of a site's pages or none. */

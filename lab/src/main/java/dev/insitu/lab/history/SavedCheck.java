@@ -35,7 +35,7 @@ final class SavedCheck {
         });
   }
 
-  private static List<Saved> kept(History history, Source source) {
+  static List<Saved> kept(History history, Source source) {
     return history.saved.getOrDefault(source, List.of()).stream()
         .filter(
             event -> history.losses.stream().noneMatch(it -> !it.isRemoval() && it.takes(event)))

@@ -186,7 +186,7 @@ final class ListChanges {
     }
   }
 
-  private Site mostAdvanced(String site) {
+  Site mostAdvanced(String site) {
     return Objects.requireNonNull(world.sites.get(site)).stream()
         .map(SiteMachine::site)
         .max(Comparator.comparingLong(Site::nextSeq))

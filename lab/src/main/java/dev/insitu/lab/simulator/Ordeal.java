@@ -92,6 +92,11 @@ public final class Ordeal {
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
+  /**
+   * From this seed on, the runs are mixed too, and their events pass through a {@link Mediation}.
+   */
+  public static final long FIRST_REPEAT_SEED = 3_000_000_000_000L;
+
   /** The calm at the end, in which all must recover. */
   private static final long CALM_MS = 75_000;
 
@@ -197,7 +202,9 @@ public final class Ordeal {
             plan,
             true,
             random.nextLong());
-    this.streamChanges = new StreamChanges(world, new SplittableRandom(~seed), this.diary);
+    this.streamChanges =
+        new StreamChanges(
+            world, new SplittableRandom(~seed), seed >= FIRST_REPEAT_SEED, this.diary);
     this.listChanges = new ListChanges(world, new SplittableRandom(59 * seed + 41), this.diary);
     // They draw on numbers of their own, so that they change no seed's rules, traffic or faults.
     SplittableRandom forMembers = new SplittableRandom(Long.reverse(seed));
@@ -232,6 +239,10 @@ public final class Ordeal {
     if (isLong && forRange.nextBoolean()) {
       // Most histories of long lanes are then read back from the store.
       world.indexBytes = 16_384L << forRange.nextInt(4);
+    }
+    if (seed >= FIRST_REPEAT_SEED) {
+      senders.passThrough(
+          new Mediation(world, forRange.split(), streamChanges, history, this::nowMs));
     }
     this.laggingRules =
         new LaggingRules(

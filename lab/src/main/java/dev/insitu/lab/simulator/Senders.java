@@ -30,6 +30,7 @@ final class Senders {
   private final LongSupplier clock;
   private final @Nullable Consumer<String> diary;
   private final Map<String, Integer> unansweredBySite = new HashMap<>();
+  private @Nullable Mediation mediation;
   private long batches;
 
   /** The clock is the history's. */
@@ -50,21 +51,38 @@ final class Senders {
     this.diary = diary;
   }
 
+  /** From now on, events have ids and come with repeats. */
+  void passThrough(Mediation repeating) {
+    mediation = repeating;
+  }
+
   /** Sends one site's events to the first stream. */
   void send(List<Event> events) {
-    send(streamChanges.batch(new Batch.Identity(0, ++batches, 0), events));
+    if (mediation == null) {
+      send(new Delivery.Whole(streamChanges.batch(newKey(), events)));
+    } else {
+      send(world.script.streams().get(0), events);
+    }
   }
 
   void send(Schema stream, List<Event> events) {
-    send(new Batch(stream, new Batch.Identity(0, ++batches, 0), 0, events));
+    if (mediation == null) {
+      send(new Delivery.Whole(new Batch(stream, newKey(), 0, events)));
+    } else {
+      mediation.deliver(stream, events, this::newKey).forEach(this::send);
+    }
+  }
+
+  private Batch.Identity newKey() {
+    return new Batch.Identity(0, ++batches, 0);
   }
 
   boolean awaitAnswerOf(String site) {
     return unansweredBySite.getOrDefault(site, 0) > 0;
   }
 
-  private void send(Batch batch) {
-    String site = batch.events().get(0).site();
+  private void send(Delivery batch) {
+    String site = batch.site();
     if (!world.removedSites.contains(site)) {
       unansweredBySite.merge(site, 1, Integer::sum);
       send(batch, clock.getAsLong(), new CompletableFuture<>());
@@ -72,20 +90,20 @@ final class Senders {
   }
 
   /** Tries the site's members until one answers. Earlier tries may still get through meanwhile. */
-  private void send(Batch batch, long sinceMs, CompletableFuture<Receipt> answered) {
-    List<SiteMachine> members =
-        Objects.requireNonNull(world.sites.get(batch.events().get(0).site()));
+  private void send(Delivery batch, long sinceMs, CompletableFuture<Receipt> answered) {
+    List<SiteMachine> members = Objects.requireNonNull(world.sites.get(batch.site()));
     SiteMachine member = members.get(random.nextInt(members.size()));
     if (member.isReady()) {
       member
-          .save(BatchCodec.encode(batch))
+          .save(BatchCodec.encode(batch.batchAt(member.site())))
           .thenAccept(
               receipt -> {
-                if (answered.complete(receipt)) {
+                if (!(receipt instanceof Receipt.Overtaken) && answered.complete(receipt)) {
                   unansweredBySite.merge(member.location, -1, Integer::sum);
                 }
                 if (receipt instanceof Receipt.Saved saved) {
-                  record(batch, saved);
+                  record(
+                      batch, saved, batch.onSaved(listChanges.mostAdvanced(batch.site()), saved));
                 }
               });
     }
@@ -98,17 +116,15 @@ final class Senders {
         });
   }
 
-  private void record(Batch batch, Receipt.Saved receipt) {
+  private void record(Delivery batch, Receipt.Saved receipt, List<Event> events) {
     List<SavedEvent> saved =
-        IntStream.range(0, receipt.count())
+        IntStream.range(0, events.size())
             .mapToObj(
-                i ->
-                    new SavedEvent(
-                        receipt.firstSeq() + i, receipt.savedAtMs(), batch.events().get(i)))
+                i -> new SavedEvent(receipt.firstSeq() + i, receipt.savedAtMs(), events.get(i)))
             .toList();
     long ackedMs = clock.getAsLong();
-    listChanges.onSaved(batch.events().get(0).site(), receipt);
-    String stream = batch.stream().name();
+    listChanges.onSaved(batch.site(), receipt);
+    String stream = batch.stream();
     listChanges.tell(
         () ->
             history.saved(

@@ -184,6 +184,7 @@ public final class SiteMachine extends Machine {
         new Site(name, topology, world.floodLimits, new HeapPages(), this, this::proposeAfterWork);
     archives.clear();
     fresh.keepArchivesIn(archives);
+    fresh.keepIdsOn(new HeapPages(), world.idLimits);
     fresh.limitIndexes(world.indexBytes);
     return fresh;
   }

@@ -7,6 +7,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
@@ -14,11 +15,13 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * An operator who adds columns to the stream of an {@link Ordeal} amid its other faults, tries
  * changes that must be refused, and at last puts a rule that reads the new columns. Senders use
- * whichever version their site knows, or an older one.
+ * whichever version their site knows, or an older one. If events have ids, the first new column
+ * holds those, and UNIQUE comes with it or later.
  */
 final class StreamChanges {
   /** Each is like the first version's column whose name it extends, and they are added in order. */
@@ -30,12 +33,21 @@ final class StreamChanges {
                 kind2 UNCERTAIN TEXT DEFAULT 'a', size2 UNCERTAIN INT NULL, account2 INT NULL)""")
           .columns();
 
+  private static final Schema.Column SERIAL =
+      new Schema.Column("serial", Schema.Type.INT, new Value.Int(0));
+
+  private static final List<String> UNIQUE = List.of(SERIAL.name(), "subject");
+
   private final World world;
   private final SplittableRandom random;
   private final Consumer<String> diary;
   private final Schema first;
+  private final boolean hasIds;
+  private final List<Schema.Column> further;
 
-  StreamChanges(World world, SplittableRandom random, Consumer<String> diary) {
+  StreamChanges(World world, SplittableRandom random, boolean hasIds, Consumer<String> diary) {
+    this.hasIds = hasIds;
+    this.further = hasIds ? Stream.concat(Stream.of(SERIAL), ADDED.stream()).toList() : ADDED;
     this.world = world;
     this.random = random;
     this.diary = diary;
@@ -64,14 +76,15 @@ final class StreamChanges {
     CoordinatorMachine machine = world.coordinators.get(random.nextInt(world.coordinators.size()));
     if (machine.isReady()) {
       Command command =
-          next(
-              addedIn(machine.coordinator().alertLog().catalog().streams()), rule, machine.nowMs());
+          next(machine.coordinator().alertLog().catalog().streams(), rule, machine.nowMs());
       diary.accept("the operator sends " + command);
       world.alertLog.append(machine, CommandCodec.encode(List.of(command)));
     }
   }
 
-  private Command next(int added, String rule, long nowMs) {
+  private Command next(List<Schema> streams, String rule, long nowMs) {
+    int added = addedIn(streams);
+    boolean isUnique = streams.stream().anyMatch(stream -> !stream.unique().isEmpty());
     if (random.nextInt(5) == 0) {
       String text = version(added).text();
       List<String> others =
@@ -83,10 +96,13 @@ final class StreamChanges {
       return new Command.PutStream(
           Script.parseStream(others.get(random.nextInt(others.size()))), nowMs);
     }
-    return added == ADDED.size() && !rule.isEmpty()
-        ? new Command.PutRule(rule, nowMs)
-        : new Command.PutStream(
-            version(Math.min(ADDED.size(), added + random.nextInt(1, 5))), nowMs);
+    if (hasIds && !isUnique && random.nextBoolean()) {
+      return new Command.PutStream(version(Math.max(1, added)).withUnique(UNIQUE), nowMs);
+    } else if (added == further.size() && !rule.isEmpty()) {
+      return new Command.PutRule(rule, nowMs);
+    }
+    Schema wider = version(Math.min(further.size(), added + random.nextInt(1, 5)));
+    return new Command.PutStream(isUnique ? wider.withUnique(UNIQUE) : wider, nowMs);
   }
 
   /** A batch of these events, which have the first version's columns, as a sender now sends it. */
@@ -96,6 +112,23 @@ final class StreamChanges {
     int added = random.nextInt(4) == 0 ? random.nextInt(known + 1) : known;
     return new Batch(
         version(added), identity, 0, events.stream().map(event -> fill(event, added)).toList());
+  }
+
+  /** An event of the first version, with its id and all columns that its stream may gain. */
+  Event whole(Schema stream, Event event, long id) {
+    if (!stream.name().equals(first.name())) {
+      return event;
+    }
+    List<Value> values = new ArrayList<>(fill(event, ADDED.size()).values());
+    values.add(first.version(), new Value.Int(id));
+    return new Event(event.time(), event.site(), values);
+  }
+
+  /** The columns by which this member would read a batch now. */
+  Schema knownTo(Site member, String stream) {
+    return stream.equals(first.name())
+        ? version(addedIn(member.catalog().streams()))
+        : Schema.named(stream, world.script.streams()).orElseThrow();
   }
 
   private Event fill(Event event, int added) {
@@ -119,7 +152,7 @@ final class StreamChanges {
       return event;
     }
     List<Value> values = new ArrayList<>(event.values());
-    ADDED.stream()
+    further.stream()
         .skip(values.size() - first.version())
         .forEach(column -> values.add(column.whenMissing()));
     return new Event(event.time(), event.site(), values);
@@ -131,7 +164,7 @@ final class StreamChanges {
 
   private Schema version(int added) {
     List<Schema.Column> columns = new ArrayList<>(first.columns());
-    columns.addAll(ADDED.subList(0, added));
+    columns.addAll(further.subList(0, added));
     return new Schema(first.name(), columns);
   }
 }

@@ -10,6 +10,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Script;
 import dev.insitu.site.WorkLimits;
+import dev.insitu.site.ids.IdLimits;
 import dev.insitu.site.lane.FloodLimits;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -69,6 +70,8 @@ public final class World {
 
   /** See {@code Site#limitIndexes}. */
   long indexBytes = Long.MAX_VALUE;
+
+  IdLimits idLimits = IdLimits.USUAL;
 
   public WorkLimits workLimits = WorkLimits.USUAL;
 
