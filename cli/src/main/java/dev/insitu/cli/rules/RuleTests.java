@@ -9,6 +9,7 @@ import dev.insitu.reference.Match;
 import dev.insitu.reference.Reference;
 import dev.insitu.reference.trace.EventFile;
 import dev.insitu.reference.trace.TimeColumn;
+import dev.insitu.reference.trace.UniqueIds;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.Rule;
@@ -215,6 +216,12 @@ final class RuleTests {
     }
     if (events.isEmpty()) {
       throw new IllegalArgumentException("it has no events");
+    } else if (!stream.unique().isEmpty()) {
+      UniqueIds ids = new UniqueIds();
+      return events.stream()
+          .sorted(Comparator.comparingLong(Event::time))
+          .filter(event -> ids.isNew(stream, event, IllegalArgumentException::new))
+          .toList();
     }
     return events;
   }

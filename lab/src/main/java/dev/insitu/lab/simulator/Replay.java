@@ -108,7 +108,7 @@ public final class Replay {
     this.world =
         new World(
             World.topology(sites, settings.coordinators(), settings.beatMs()),
-            script,
+            withoutUnique(script),
             settings.plan(),
             false,
             true,
@@ -133,6 +133,14 @@ public final class Replay {
                         - settleMs.getOrDefault(alert.rule(), 0L));
           }
         };
+  }
+
+  /** A trace has left out its repeats by their own times, whatever delays its events get here. */
+  private static Script withoutUnique(Script script) {
+    return new Script(
+        script.streams().stream().map(stream -> stream.withUnique(List.of())).toList(),
+        script.rules(),
+        script.lists());
   }
 
   /** Shows every message between locations to a tap. The run must have one thread. */

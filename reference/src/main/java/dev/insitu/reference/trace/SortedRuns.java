@@ -21,7 +21,18 @@ final class SortedRuns implements Closeable {
   private static final int CHARACTERS_IN_A_RUN = 16 << 20;
   private static final FileForm PLAIN = FileForm.of(new TimeColumn(TimeColumn.Unit.MS));
 
-  record Run(Path file, Schema stream, FileForm form, Consumer<String> notes, long firstMs) {}
+  /** One of the user's files, under its name in messages. */
+  record Source(int number, String name) {}
+
+  /** A copy is a temporary file, whose rows name their {@link Origin}. */
+  record Run(
+      Path file,
+      Source source,
+      boolean isCopy,
+      Schema stream,
+      FileForm form,
+      Consumer<String> notes,
+      long firstMs) {}
 
   private record Row(long timeMs, String text) {}
 
@@ -51,25 +62,37 @@ final class SortedRuns implements Closeable {
       rows.requireTimeAndSite();
       long firstMs = 0;
       long lastMs = Long.MIN_VALUE;
+      long headerLine = 0;
       long count = 0;
       double characters = 0;
       for (; count < checkedRows && rows.advance(); count++) {
         characters += rows.written().length() + 1;
         sites.add(rows.site());
         long timeMs = rows.timeMs();
-        if (timeMs < lastMs) {
+        if (goesBack(timeMs, lastMs, rows.headerLine() != headerLine)) {
           return false;
         }
+        headerLine = rows.headerLine();
         firstMs = count == 0 ? timeMs : firstMs;
         lastMs = timeMs;
       }
       events += count < checkedRows ? count : (long) (Files.size(file) / characters * count);
-      return runs.add(new Run(file, stream, form, notes, firstMs));
+      return runs.add(new Run(file, sourceOf(rows), false, stream, form, notes, firstMs));
     }
+  }
+
+  /** Joined exports that share an instant may share rows, which only a copy has room to note. */
+  static boolean goesBack(long timeMs, long lastMs, boolean followsHeader) {
+    return timeMs < lastMs || (timeMs == lastMs && followsHeader);
+  }
+
+  private Source sourceOf(EventFile rows) {
+    return new Source(runs.size(), rows.lines().source());
   }
 
   private void sort(EventFile rows, Schema stream) throws IOException {
     rows.requireTimeAndSite();
+    Source source = sourceOf(rows);
     List<Row> part = new ArrayList<>();
     long characters = 0;
     for (; rows.advance(); events++) {
@@ -77,31 +100,33 @@ final class SortedRuns implements Closeable {
       long timeMs = rows.timeMs();
       StringBuilder text = new StringBuilder(128).append(timeMs).append(',');
       Cells.append(text, rows.site());
+      Origin.of(rows).appendTo(text.append(','));
       rows.appendCells(text, true);
       part.add(new Row(timeMs, text.toString()));
       characters += text.length();
       if (characters >= CHARACTERS_IN_A_RUN) {
-        write(part, rows.cellNames(), stream);
+        write(part, source, rows.cellNames(), stream);
         characters = 0;
       }
     }
     if (!part.isEmpty()) {
-      write(part, rows.cellNames(), stream);
+      write(part, source, rows.cellNames(), stream);
     }
   }
 
-  private void write(List<Row> part, String cellNames, Schema stream) throws IOException {
+  private void write(List<Row> part, Source source, String cellNames, Schema stream)
+      throws IOException {
     part.sort(Comparator.comparingLong(Row::timeMs));
     Path file = Files.createTempFile("insitu-sorted", ".csv");
     file.toFile().deleteOnExit();
     temporary.add(file);
     try (Writer out = Files.newBufferedWriter(file)) {
-      out.write("time,site" + cellNames);
+      out.write("time,site," + Origin.COLUMN + cellNames);
       for (Row row : part) {
         out.write(row.text());
       }
     }
-    runs.add(new Run(file, stream, PLAIN, note -> {}, part.get(0).timeMs()));
+    runs.add(new Run(file, source, true, stream, PLAIN, note -> {}, part.get(0).timeMs()));
     part.clear();
   }
 

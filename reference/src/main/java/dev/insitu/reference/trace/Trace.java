@@ -18,7 +18,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Streams the events of any number of {@link EventFile}s in time order. Events of one instant keep
- * the order of the files and their rows. A mistake is a {@link TraceException}.
+ * the order of the files and their rows, and repeats are left out as a site would. A mistake is a
+ * {@link TraceException}.
  */
 public final class Trace implements Iterator<Event>, Closeable {
   private static final int TELLING_ROWS = 10_000;
@@ -38,6 +39,7 @@ public final class Trace implements Iterator<Event>, Closeable {
     final SortedRuns.Run run;
     final int rank;
     long timeMs;
+    long headerLine = -1;
     @Nullable EventFile rows;
 
     Cursor(SortedRuns.Run run, int rank) {
@@ -52,7 +54,14 @@ public final class Trace implements Iterator<Event>, Closeable {
       new PriorityQueue<>(
           Comparator.<Cursor>comparingLong(it -> it.timeMs).thenComparingInt(it -> it.rank));
 
-  private Trace(SortedRuns sorted) {
+  private final UniqueIds uniqueIds = new UniqueIds();
+  private final EqualRows equalRows = new EqualRows();
+  private final Consumer<String> notes;
+  private @Nullable StreamEvent next;
+  private long untoldRepeats;
+
+  private Trace(SortedRuns sorted, Consumer<String> notes) {
+    this.notes = notes;
     this.sorted = sorted;
     sorted.runs.forEach(run -> cursors.add(new Cursor(run, cursors.size())));
   }
@@ -89,7 +98,7 @@ public final class Trace implements Iterator<Event>, Closeable {
       for (Part part : parts) {
         sorted.add(part.file(), part.stream(), form, notes);
       }
-      return new Trace(sorted);
+      return new Trace(sorted, notes);
     } catch (IOException | RuntimeException failure) {
       sorted.close();
       throw failure;
@@ -103,7 +112,7 @@ public final class Trace implements Iterator<Event>, Closeable {
         .toList();
   }
 
-  /** The number of all its events. */
+  /** The number of all its rows. */
   public long size() {
     return sorted.events;
   }
@@ -129,10 +138,47 @@ public final class Trace implements Iterator<Event>, Closeable {
 
   @Override
   public boolean hasNext() {
-    while (!cursors.isEmpty() && cursors.element().rows == null) {
-      advance(cursors.remove());
+    while (next == null && !cursors.isEmpty()) {
+      Cursor first = cursors.remove();
+      try {
+        next = first.rows == null ? null : read(first, first.rows);
+      } catch (RuntimeException mistake) {
+        // Its file is still to be closed.
+        cursors.add(first);
+        throw mistake;
+      }
+      advance(first);
     }
-    return !cursors.isEmpty();
+    if (next == null && untoldRepeats > 0) {
+      notes.accept("left out as repeats: %,d rows".formatted(untoldRepeats));
+      untoldRepeats = 0;
+    }
+    return next != null;
+  }
+
+  /** The cursor's row, unless that is a repeat. */
+  private @Nullable StreamEvent read(Cursor cursor, EventFile rows) {
+    SortedRuns.Run run = cursor.run;
+    StreamEvent row = new StreamEvent(run.stream(), rows.eventAt(cursor.timeMs));
+    boolean isNew = true;
+    if (!run.stream().unique().isEmpty()) {
+      isNew =
+          uniqueIds.isNew(
+              run.stream(),
+              row.event(),
+              reason ->
+                  new TraceException(run.source().name(), originOf(run, rows).line(), reason));
+    } else if (run.isCopy()
+        || equalRows.hasRowsAt(cursor.timeMs)
+        || (!cursors.isEmpty() && cursors.element().timeMs == cursor.timeMs)) {
+      isNew = equalRows.isNew(row, run.source().number(), originOf(run, rows));
+    }
+    untoldRepeats += isNew ? 0 : 1;
+    return isNew ? row : null;
+  }
+
+  private static Origin originOf(SortedRuns.Run run, EventFile rows) {
+    return run.isCopy() ? Origin.parse(rows.field(Origin.COLUMN)) : Origin.of(rows);
   }
 
   @Override
@@ -144,10 +190,9 @@ public final class Trace implements Iterator<Event>, Closeable {
     if (!hasNext()) {
       throw new NoSuchElementException();
     }
-    Cursor first = cursors.element();
-    Event event = Objects.requireNonNull(first.rows).eventAt(first.timeMs);
-    advance(cursors.remove());
-    return new StreamEvent(first.run.stream(), event);
+    StreamEvent event = Objects.requireNonNull(next);
+    next = null;
+    return event;
   }
 
   private void advance(Cursor cursor) {
@@ -158,11 +203,14 @@ public final class Trace implements Iterator<Event>, Closeable {
       }
       if (cursor.rows.advance()) {
         long timeMs = cursor.rows.timeMs();
-        if (timeMs < cursor.timeMs) {
+        long headerLine = cursor.rows.headerLine();
+        boolean followsHeader = cursor.headerLine >= 0 && headerLine != cursor.headerLine;
+        if (SortedRuns.goesBack(timeMs, cursor.timeMs, followsHeader)) {
           cursor.rows.close();
           throw new OutOfOrder(run.file());
         }
         cursor.timeMs = timeMs;
+        cursor.headerLine = headerLine;
         cursors.add(cursor);
       } else {
         cursor.rows.close();
