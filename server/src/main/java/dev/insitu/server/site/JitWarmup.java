@@ -67,7 +67,7 @@ final class JitWarmup {
     String request =
         String.join(
             "\r\n",
-            "POST /v1/streams/" + stream.name() + "/events HTTP/1.1",
+            "POST /v1/streams/" + stream.name() + "/events?rejects=skip HTTP/1.1",
             "Host: rehearsal",
             "Connection: close",
             "Authorization: Bearer " + token,
@@ -88,7 +88,12 @@ final class JitWarmup {
 
   private String csv(Schema stream) {
     return stream.columns().stream().map(Schema.Column::name).collect(joining(",", "", "\n"))
-        + lines(stream, () -> stream.columns().stream().map(this::value).collect(joining(",")));
+        + lines(
+            stream,
+            () ->
+                stream.columns().stream()
+                    .map(column -> value(stream, column))
+                    .collect(joining(",")));
   }
 
   private String ndjson(Schema stream) {
@@ -96,7 +101,7 @@ final class JitWarmup {
         stream,
         () ->
             stream.columns().stream()
-                .map(column -> "\"" + column.name() + "\":" + value(column))
+                .map(column -> "\"" + column.name() + "\":" + value(stream, column))
                 .collect(joining(",", "{", "}")));
   }
 
@@ -106,11 +111,13 @@ final class JitWarmup {
   }
 
   /** Keys come again, and now and then a score is high enough for its event to be pushed. */
-  private String value(Schema.Column column) {
+  private String value(Schema stream, Schema.Column column) {
     serial++;
+    boolean isId = stream.unique().contains(column.name());
     return switch (column.type()) {
-      case TEXT, UNCERTAIN_TEXT -> "\"+" + (10_000_000_000L + serial % 15_013) + "\"";
-      case INT, UNCERTAIN_INT -> Integer.toString(serial % 701);
+      case TEXT, UNCERTAIN_TEXT ->
+          (isId ? "\"r" + serial : "\"+" + (10_000_000_000L + serial % 15_013)) + "\"";
+      case INT, UNCERTAIN_INT -> Integer.toString(isId ? serial : serial % 701);
       case BOOLEAN -> Boolean.toString(serial % 2 == 0);
       case DECIMAL -> "0";
       case UNCERTAIN_BOOLEAN -> serial % 31 == 0 ? "0.9" : "0.0012";

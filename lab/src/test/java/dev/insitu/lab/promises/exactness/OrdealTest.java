@@ -140,6 +140,12 @@ class OrdealTest {
     assertAtWorstLate(Ordeal.FIRST_MIXED_SEED + offset, false);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {4, 9})
+  void eachRecordIsSavedOnceAmidAllThat(long offset) {
+    assertAtWorstLate(Ordeal.FIRST_REPEAT_SEED + offset, false);
+  }
+
   @Test
   void noSiteIsNamedAfterItsFault() {
     assertAtWorstLate(40_610_000_263L, false);
