@@ -135,10 +135,11 @@ class ListedBacklogTest {
 
   /** The first are out about when they are due. After over a minute, five seconds do not apply. */
   @ParameterizedTest
-  @CsvSource({"20000, 900", "70000, 1400"})
-  void aRuleDoesNotLagForAlertsThatAreOnTimeAfterAllCoordinatorsWereDown(long downMs, int matches) {
+  @CsvSource({"20000, 900, false", "20000, 900, true", "70000, 1400, false", "70000, 1400, true"})
+  void aRuleDoesNotLagForAlertsThatAreOnTimeAfterAllCoordinatorsWereDown(long downMs, int matches, boolean namesStandby) {
     Stage stage = stage(BUDGET_BYTES, 100);
     stage.world.coordinators.forEach(Machine::kill);
+    stage.world.hasStandby = namesStandby;
     stage.save("s0", twice(phones(matches)), 0.9, stage.world.sites.get("s0").get(0).nowMs());
     stage.pass(downMs);
     stage.world.coordinators.forEach(Machine::start);

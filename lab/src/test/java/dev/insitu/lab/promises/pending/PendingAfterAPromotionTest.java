@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.coordinator.catalog.RuleStatus;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Hardware;
-import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
@@ -90,19 +89,6 @@ class PendingAfterAPromotionTest {
     stage.pass(2_000);
 
     assertStaysLive(6_000);
-  }
-
-  @Test
-  void aRuleDoesNotLagForAlertsThatAreOnTimeAfterBothTeamsWereDown() {
-    start(Stage.RULES, 100);
-    stage.world.coordinators.forEach(Machine::kill);
-    save("s0", twice(phones(900)), 0.9);
-    stage.pass(20_000);
-    stage.world.coordinators.forEach(Machine::start);
-    stage.pass(4_000);
-
-    assertStaysLive(15_000);
-    assertThat(stage.alerts()).hasSize(900);
   }
 
   @Test
