@@ -53,7 +53,7 @@ Pieces of 200,000 simulated phones in a mixed storm, 5.2 MB in all, with zlib on
 | **level 1** | 51% | 49 |
 | level 6 | 45% | 20 |
 
-The room for a piece grows by 8 kB with each quick answer, up to 256 kB, and shrinks by an eighth with each that takes 60 ms longer than the quickest did. A fixed window was not tried.
+The room for a piece grows by a sixteenth with each quick answer, up to 256 kB, and shrinks by an eighth with each that takes 60 ms longer than the quickest did. Steps of 8 kB overshot by 30 ms in a model of a line of 10 Mbit/s. A fixed window was not tried.
 Six pieces of 256 kB would hold a line of 10 Mbit/s for over a second.
 
 ## Dropping open keys

@@ -11,7 +11,6 @@ final class CopyPace {
   /** This much is granted however slow the answers are, so that a copy always ends. */
   private static final int LEAST_BYTES = 16 << 10;
 
-  private static final int STEP_BYTES = 8 << 10;
   private static final long MOST_QUEUED_MS = 60;
 
   private int bytes = LEAST_BYTES;
@@ -27,7 +26,7 @@ final class CopyPace {
     if (tookMs - quickestMs > MOST_QUEUED_MS) {
       bytes = Math.max(LEAST_BYTES, bytes - bytes / 8);
     } else if (isFull) {
-      bytes = Math.min(MOST_BYTES, bytes + STEP_BYTES);
+      bytes = Math.min(MOST_BYTES, bytes + bytes / 16);
     }
   }
 }

@@ -10,6 +10,7 @@ import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.CopiedKeys;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.lang.management.ManagementFactory;
@@ -62,6 +63,38 @@ class KeyStateStoreTest {
             Terms.SILENT.after(recent),
             Terms.SILENT.after(claim("", Time.MIN_TIME)),
             Terms.SILENT.after(recent).after(limit));
+  }
+
+  /** Each part has more on the disk than one page holds, and further keys on the heap. */
+  @Test
+  void aCopyHasEachKeyOnceAndInTheRangeOfItsPage() {
+    List<String> keys = IntStream.range(0, 12_000).mapToObj(i -> i + "x".repeat(2_000)).toList();
+    keys.subList(0, 10_000).forEach(key -> take(key, 0, claim(key, 0)));
+    store.spill(
+        new KeyStateStore.Spill(Long.MAX_VALUE, PackedKeys.PARTS, Long.MAX_VALUE), key -> false);
+    keys.subList(9_000, 12_000).forEach(key -> take(key, 1, claim(key, 0)));
+    IntStream.range(0, 1_000).forEach(i -> push(keys.get(0), i % 2, i));
+
+    KeyStateStore copy = new KeyStateStore(SITES);
+    int pages = 0;
+    for (KeyPlace from = KeyPlace.START; from.lane() == 0; pages++) {
+      CopiedPage page = new CopiedPage(store, from, 4_096);
+      for (String key : page.keys().toList()) {
+        assertThat(KeyPlace.of(0, key)).isGreaterThanOrEqualTo(from).isLessThan(page.until());
+      }
+      while (page.hasNext()) {
+        CopiedKeys run = page.next();
+        assertThat(run.getSerializedSize()).isLessThan(4_200);
+        CopiedPage.addTo(copy, run, parked -> {}, grown -> {});
+      }
+      from = page.until();
+    }
+
+    assertThat(pages).isGreaterThan(PackedKeys.PARTS);
+    assertThat(copy.size()).isEqualTo(keys.size());
+    for (String key : keys) {
+      assertThat(KeyStateCodec.pack(copy.peek(key))).isEqualTo(KeyStateCodec.pack(store.peek(key)));
+    }
   }
 
   @Test
