@@ -89,7 +89,8 @@ class LoadedTakeoverTest {
     return run(true, 60_000, new PlannedFault(Action.KILL, "all-coordinators", 30_000, 5_000));
   }
 
-  private static RecoveryReport run(boolean hasStandby, long spanMs, PlannedFault... faults) throws IOException {
+  private static RecoveryReport run(boolean hasStandby, long spanMs, PlannedFault... faults)
+      throws IOException {
     RecoveryRun run = prepare(spanMs, faults);
     run.world().hasStandby = hasStandby;
     RecoveryReport report = run.run(1, step -> {});

@@ -136,7 +136,8 @@ class ListedBacklogTest {
   /** The first are out about when they are due. After over a minute, five seconds do not apply. */
   @ParameterizedTest
   @CsvSource({"20000, 900, false", "20000, 900, true", "70000, 1400, false", "70000, 1400, true"})
-  void aRuleDoesNotLagForAlertsThatAreOnTimeAfterAllCoordinatorsWereDown(long downMs, int matches, boolean namesStandby) {
+  void aRuleDoesNotLagForAlertsThatAreOnTimeAfterAllCoordinatorsWereDown(
+      long downMs, int matches, boolean namesStandby) {
     Stage stage = stage(BUDGET_BYTES, 100);
     stage.world.coordinators.forEach(Machine::kill);
     stage.world.hasStandby = namesStandby;
