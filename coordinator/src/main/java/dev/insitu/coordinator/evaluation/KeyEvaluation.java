@@ -396,7 +396,7 @@ public final class KeyEvaluation {
         return;
       }
       endMs = next.firstMs();
-      if (!exhibits.addAll(all.unshownSteps(context.counted(all.window(endMs))))) {
+      if (!exhibits.addAll(UnshownEvents.steps(member, context.counted(all.window(endMs)), work))) {
         wantExhibit(endMs);
       }
     }
@@ -425,7 +425,8 @@ public final class KeyEvaluation {
       return false;
     }
     List<PushedEvent> shown = hasExhibit(counted) ? counted : context.counted(all.window(endMs));
-    if (input.mayAwaitSteps() && exhibits.addAll(all.unshownSteps(shown)) || !hasExhibit(shown)) {
+    if (input.mayAwaitSteps() && exhibits.addAll(UnshownEvents.steps(member, shown, work))
+        || !hasExhibit(shown)) {
       return false;
     }
     long savedBeat = counted.stream().mapToLong(PushedEvent::savedBeat).max().orElseThrow();

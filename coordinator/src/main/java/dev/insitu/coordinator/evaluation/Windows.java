@@ -13,7 +13,6 @@ import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.filters.StepComparison;
 import dev.insitu.rules.probability.EventSeries;
-import dev.insitu.rules.probability.PatternEvidence;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -183,20 +182,6 @@ public final class Windows {
     List<PushedEvent> basis = tails(window).stream().filter(this::isHit).findFirst().orElse(window);
     List<PushedEvent> exhibits = PagedList.filter(basis, PushedEvent::isExhibit);
     return exhibits.size() < basis.size() && !isHit(exhibits);
-  }
-
-  /**
-   * The events that must be sent again in full, so that the evidence for this hit of a pattern
-   * shows each step. There are none if its exhibits already hold a possible match.
-   */
-  List<PushedEvent> unshownSteps(List<PushedEvent> hit) {
-    PatternEvidence pattern = member.patternEvidence();
-    if (pattern == null || probability(PagedList.filter(hit, PushedEvent::isExhibit)) > 0) {
-      return List.of();
-    }
-    List<PushedEvent> ranked =
-        pattern.matchAmongFirst(pattern.steps(), hit, PushedEvent::event, work);
-    return ranked.stream().limit(pattern.steps()).filter(event -> !event.isExhibit()).toList();
   }
 
   private List<Event> between(long firstMs, long lastMs) {

@@ -4,10 +4,12 @@ import dev.insitu.coordinator.evaluation.CountedParts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.evaluation.UnshownEvents;
 import dev.insitu.coordinator.shard.BackgroundWork;
 import dev.insitu.coordinator.shard.LaneState;
 import dev.insitu.coordinator.shard.OpenKey;
 import dev.insitu.coordinator.shard.ShardEnvironment;
+import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
@@ -17,6 +19,7 @@ import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
@@ -41,12 +44,14 @@ public final class WindowFetch {
    *
    * @param counted of a window that is too large to hold, only the last event of each site
    * @param revision the record that would publish it
+   * @param unshown the events that its evidence lacks. A client's question needs none.
    */
   public record Finding(
       EvaluationContext context,
       List<PushedEvent> counted,
       boolean isTooLarge,
       Command.Alert revision,
+      List<PushedEvent> unshown,
       boolean missesKnownEvent,
       Set<SiteId> savedLater) {
     /** Whether the window has events that were saved too late to count yet. */
@@ -346,7 +351,7 @@ public final class WindowFetch {
     } else if (!complete && pull != null && awaitsAnswers(pull)) {
       return null;
     } else if (complete || pull != null || !mayGather(urgent)) {
-      finding = evaluate(pushed(), context, complete);
+      finding = evaluate(pushed(), context, complete, !urgent);
     }
     if (finding != null
         && (complete || isCertain(finding) && finding.counted().stream().anyMatch(sought))) {
@@ -367,6 +372,20 @@ public final class WindowFetch {
           new PullRound(lane.peek(key), member, plan, pull, lane.context(), environment.output());
     }
     return null;
+  }
+
+  /** Asks for the events that a finding's evidence lacks. */
+  public void askForExhibits(Finding finding) {
+    for (PushedEvent event : finding.unshown()) {
+      if (canBeAsked(event.site(), lane.context())) {
+        Request request = new Request.Exhibit(lane.id(), key, member.id(), event.timeMs());
+        environment.output().accept(new ShardOutput.ToSite(event.site(), request, true));
+      }
+    }
+  }
+
+  private static boolean canBeAsked(SiteId site, EvaluationContext context) {
+    return context.hears(site) && context.covered().contains(site);
   }
 
   /** A site has answered once it has sent a further part of the window, whoever asked for that. */
@@ -393,8 +412,9 @@ public final class WindowFetch {
   }
 
   private @Nullable Finding evaluate(
-      List<PushedEvent> pushed, EvaluationContext context, boolean complete) {
+      List<PushedEvent> pushed, EvaluationContext context, boolean complete, boolean isShown) {
     Map<SiteId, List<PushedEvent>> logged = recalled;
+    EvaluationContext live = lane.context();
     boolean isAll = complete && logged.isEmpty() && context.isWhole(member, span.lastMs());
     Function<WorkBudget, Finding> work =
         budget -> {
@@ -409,6 +429,9 @@ public final class WindowFetch {
               counted instanceof PagedList ? lastOfEachSite(counted) : counted,
               counted instanceof PagedList,
               context.alert(true, member, key, span.lastMs(), probability, counted, isAll, budget),
+              isShown && probability > 0
+                  ? UnshownEvents.of(member, counted, site -> canBeAsked(site, live), budget)
+                  : List.of(),
               window.stream().anyMatch(event -> !context.hears(event.site())),
               window.stream()
                   .filter(event -> event.savedBeat() > context.asOfBeat())

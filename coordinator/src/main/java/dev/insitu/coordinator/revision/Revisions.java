@@ -53,6 +53,9 @@ public final class Revisions {
 
   private static final int SMALL_PAGE = PAGE / 8;
 
+  /** A revision that shows too little is better than none, so a site is asked only so often. */
+  private static final int MOST_EXHIBIT_ROUNDS = 20;
+
   /**
    * The work on one record. A revision replaces it, and starts afresh if it too leaves sites out.
    */
@@ -67,6 +70,11 @@ public final class Revisions {
     List<SiteId> removed = List.of();
 
     boolean prefetched;
+
+    /** How often it has asked for the events that its evidence lacks, and in which beat last. */
+    int exhibitRounds;
+
+    long exhibitBeat = Long.MIN_VALUE;
     AlertProposer.@Nullable Ticket ticket;
 
     Task(long offset, Command.Alert alert, WindowFetch window, LoggedWindow logged) {
@@ -332,16 +340,22 @@ public final class Revisions {
             && (context.asOfBeat() == live.asOfBeat() && lost.isEmpty()
                 || finding.context().asOfBeat() < context.asOfBeat());
     boolean staysCertain =
-        certain && task.alert.unheard().containsAll(finding.revision().unheard());
+        certain
+            && !mayHaveLostEvents(task.alert)
+            && task.alert.unheard().containsAll(finding.revision().unheard());
     // No further revision would follow for the events that these sites came back with.
     boolean wouldLeaveOut =
         back.stream().anyMatch(finding.savedLater()::contains)
             && finding.context().asOfMs() < returnedMs
             && finding.context().asOfBeat() < counting(task, List.of(), recalled, live).asOfBeat()
             && finding.probability() < KeyEvaluation.CERTAIN;
-    if (tookPart
-        && !finding.missesKnownEvent()
-        && (staysCertain || !certain && !wouldLeaveOut && task.window.isHit(finding))) {
+    boolean isProven =
+        tookPart
+            && !finding.missesKnownEvent()
+            && (staysCertain || !certain && !wouldLeaveOut && task.window.isHit(finding));
+    if (isProven && !finding.unshown().isEmpty() && task.exhibitRounds < MOST_EXHIBIT_ROUNDS) {
+      awaitExhibits(task, finding, back, lost, live);
+    } else if (isProven) {
       double probability = Math.max(finding.probability(), certain ? task.alert.probability() : 0);
       propose(
           task,
@@ -351,18 +365,44 @@ public final class Revisions {
     } else if (!tookPart && !finding.awaitsBeat()) {
       ruleOut(task, back);
     } else if (finding.missesKnownEvent() || !moreMayCount) {
-      if (recallsRemoved(task)) {
-        return;
-      }
-      live.unheard().stream()
-          .filter(site -> lost.contains(site) || isLacking(task, site, live))
-          .forEach(site -> owe(site, task.alert));
-      if (back.stream().anyMatch(site -> live.hears(site) && !task.logged.has(site))) {
-        task.window.counted(task.alert).forEach(environment.proposer()::propose);
-      }
-      drop(task);
-      setAside.add(task.offset);
+      setAside(task, back, lost, live);
     }
+  }
+
+  /** The alert's certainty may rest on events that a site has lost since. */
+  private boolean mayHaveLostEvents(Command.Alert alert) {
+    return environment.sites().all().stream()
+        .anyMatch(site -> environment.alertLog().lostUntilMs(site.name()) > alert.asOfMs());
+  }
+
+  private void awaitExhibits(
+      Task task,
+      WindowFetch.Finding finding,
+      Set<SiteId> back,
+      List<SiteId> lost,
+      EvaluationContext live) {
+    if (finding.unshown().stream().anyMatch(event -> !live.hears(event.site()))) {
+      setAside(task, back, lost, live);
+    } else if (task.exhibitBeat != live.asOfBeat()) {
+      task.exhibitBeat = live.asOfBeat();
+      task.exhibitRounds++;
+      task.window.askForExhibits(finding);
+    }
+  }
+
+  /** The record waits until the unheard sites change. */
+  private void setAside(Task task, Set<SiteId> back, List<SiteId> lost, EvaluationContext live) {
+    if (recallsRemoved(task)) {
+      return;
+    }
+    live.unheard().stream()
+        .filter(site -> lost.contains(site) || isLacking(task, site, live))
+        .forEach(site -> owe(site, task.alert));
+    if (back.stream().anyMatch(site -> live.hears(site) && !task.logged.has(site))) {
+      task.window.counted(task.alert).forEach(environment.proposer()::propose);
+    }
+    drop(task);
+    setAside.add(task.offset);
   }
 
   /**

@@ -57,7 +57,7 @@ final class TruthCheck {
   private void checkProbability(Alert alert) {
     List<Event> basis = basisOf(alert);
     double exact = evidence.reference.probability(basis);
-    if (basis.stream().noneMatch(event -> event.time() == alert.endMs() - rule.leadMs())) {
+    if (!endsWindow(alert, basis)) {
       report(Kind.FALSE_ALERT, alert, "ends at no relevant event that it can have known");
     } else if (rule.settles() && alert.asOfMs() != evidence.asOfMs(window(alert), alert.endMs())) {
       report(
@@ -100,8 +100,13 @@ final class TruthCheck {
   }
 
   private boolean fits(Alert alert, List<Event> basis) {
-    return hasCountOf(alert, basis)
+    return endsWindow(alert, basis)
+        && hasCountOf(alert, basis)
         && Math.abs(evidence.reference.probability(basis) - alert.probability()) <= ACCURACY;
+  }
+
+  private boolean endsWindow(Alert alert, List<Event> basis) {
+    return basis.stream().anyMatch(event -> event.time() == alert.endMs() - rule.leadMs());
   }
 
   private static boolean hasCountOf(Alert alert, List<Event> basis) {

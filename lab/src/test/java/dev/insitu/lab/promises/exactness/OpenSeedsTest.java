@@ -23,20 +23,6 @@ class OpenSeedsTest {
     KnownBug.breaks(() -> assertThat(found).isEmpty());
   }
 
-  /** The same seed has needless holds, during which later hits are alerted first. */
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void aRevisionAfterARemovalShowsEachStepOfItsPattern() {
-    List<Violation> found = violationsBesideLateness(2_000_800_020_068L, false);
-
-    assertThat(found)
-        .allMatch(
-            it ->
-                it.detail().contains("does not show each step")
-                    || it.detail().matches("widened/.* was raised in place of .*"));
-    KnownBug.breaks(() -> assertThat(found).noneMatch(it -> it.kind() == Kind.FALSE_ALERT));
-  }
-
   private static List<Violation> violationsBesideLateness(long seed, boolean apart) {
     return new Ordeal(seed, apart, null)
         .run().verdict().violations().stream().filter(it -> it.kind() != Kind.LATE).toList();
