@@ -10,8 +10,8 @@
 
 **Test.** `RevisionAfterAFillingTest`.
 
-## What is left
+## The date of the filling
 
-The log dates a list's versions only back to the one before its last upload. So a first filling is overlooked if a further change and then an upload follow it before the revision. The test has that as an expected failure.
+The log dated a list's versions only back to the one before its last upload, so two uploads hid a first filling. From feature level 15 the list's head keeps that date.
 
-We first ignored the logged events in that doubt too. A tester showed that two uploads of a list that was filled long ago then cancelled a revision which needed a removed site's events. The mend would be to store the date of the filling.
+We first ignored the logged events in that doubt too. A tester showed that two uploads of a list that was filled long ago then cancelled a revision which needed a removed site's events.

@@ -454,6 +454,9 @@ public final class ListHandler implements StateHandler {
     if (head.getExpiriesSentFrom() == 0 && level().allows(FeatureLevel.V12)) {
       head.setExpiriesSentFrom(version.getNumber());
     }
+    if (!isFilled(list) && level().allows(FeatureLevel.V15)) {
+      head.setFilledMs(version.getChangedMs());
+    }
     heads.put(batch, list, head.setVersion(version).build());
     batch.put(STATE, rows(list).versionKey(version.getNumber()), version.toByteArray());
     if (!isFilled(list)) {

@@ -148,9 +148,12 @@ public final class ListRows {
         .map(row -> Protos.parse(ListVersion.parser(), row));
   }
 
-  /** Whether its first filling came after this instant, as far as the rows still date that. */
+  /** Of a filling before level 15, it tells only as far as the versions still date that. */
   public boolean wasFirstFilledAfter(long atMs) {
     ListHead head = head();
+    if (head.hasFilledMs()) {
+      return head.getFilledMs() > atMs;
+    }
     ListVersion then = versionAt(head, atMs);
     return then.getNumber() == 0
         ? head.getVersion().getNumber() > 0

@@ -10,14 +10,12 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
-import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An alert leaves out s2, which returns while s1 is away. The list bears on an event of s1. */
 class RevisionAfterAFillingTest {
@@ -47,14 +45,11 @@ class RevisionAfterAFillingTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log dates a list's versions only back to the one before its last upload.",
-      withExceptions = KnownBug.class)
   void soItDoesIfTwoUploadsFollowTheFilling() {
     List<Command.Alert> records = play("shop NOT IN LIST shops", false, 2, true);
 
     assertThat(records).hasSize(2);
-    KnownBug.breaks(() -> assertThat(records.get(1).probability()).isCloseTo(0.5, within(1e-9)));
+    assertThat(records.get(1).probability()).isCloseTo(0.5, within(1e-9));
   }
 
   private static List<Command.Alert> play(
