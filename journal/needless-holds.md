@@ -43,3 +43,10 @@ A key's 100 late matches of five calls took 9.0 s, and take 0.9 s. With one, two
 - A stand-in never lapses if its site was cut off within about a second of it. On real nodes, a takeover [stretched that to 7 s](promises.md#check-16).
 - A key's status can say `pending` for a mark that no longer holds its alerts.
 - We tried nothing new for `SlowSiteTest`, `BrokenLinkTest`, `ManyRulesTest` or `RisingAllowanceTest`. The last can't be mended by keeping allowances down during a load, since it demands that one rises.
+
+## Missing values, and rules on several streams
+In seeds 2000800020068 and 2000900000005, a rule tests that a later column is not `NULL`, and its matches waited for a cut-off site, so that later hits were alerted in their place.
+A push took along numbers and short texts that reject it, but no missing value, which is the cheapest of all. Now it does.
+
+In the second seed the event had come as a row of a join, which takes nothing along for other rules. It holds their windows as any event does that came without their columns.
+The checker allowed that only between rules on the same rows, and now reads a join's row as the event of its stream.

@@ -9,9 +9,15 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.reference.PartlyKnown;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
@@ -61,9 +67,40 @@ final class ReceivedPushes implements World.Listener {
     PartlyKnown sent =
         new PartlyKnown(new Event(push.timeMs(), site, push.values()), push.columns().columns());
     return rule ->
-        rule.stream().name().equals(ofLane.stream().name())
-            && !push.columns().covers(columnsOf(rule))
-            && Relevance.predicatesOf(rule.body()).anyMatch(sent::maySatisfy);
+        asRowOf(rule.stream(), sent, ofLane.stream())
+            .filter(row -> !new Projection(row.columns()).covers(columnsOf(rule)))
+            .filter(row -> Relevance.predicatesOf(rule.body()).anyMatch(row::maySatisfy))
+            .isPresent();
+  }
+
+  /** An event is the same whether it was sent for a rule on one stream or on several. */
+  private static Optional<PartlyKnown> asRowOf(Schema rows, PartlyKnown sent, Schema sentRows) {
+    if (rows.name().equals(sentRows.name())) {
+      return Optional.of(sent);
+    }
+    Join join = sentRows.join();
+    Schema source = join == null ? sentRows : join.sourceOf(sent.event()).orElse(null);
+    if (source == null || !rows.reads(source.name())) {
+      return Optional.empty();
+    }
+    Join into = rows.join();
+    Schema latest = into == null ? rows : Schema.named(source.name(), into.sources()).orElseThrow();
+    List<Value> values = new ArrayList<>();
+    BitSet known = new BitSet();
+    known.set(0, rows.columns().size());
+    for (int column = 0; column < latest.columns().size(); column++) {
+      int from = column >= source.columns().size() ? -1 : positionIn(sentRows, source, column);
+      boolean wasSent = from >= 0 && sent.columns().get(from);
+      values.add(wasSent ? sent.event().value(from) : Value.ABSENT);
+      known.set(positionIn(rows, source, column), wasSent);
+    }
+    Event event = new Event(sent.event().time(), sent.event().site(), values);
+    return Optional.of(new PartlyKnown(rows.rowOf(source.name(), event), known));
+  }
+
+  private static int positionIn(Schema rows, Schema source, int column) {
+    Join join = rows.join();
+    return join == null ? column : join.position(source.name(), column);
   }
 
   private synchronized Projection columnsOf(Rule rule) {

@@ -15,7 +15,7 @@ import java.util.function.Predicate;
 /**
  * While its site is cut off, a pushed event holds the windows of each rule that may read it, to go
  * by the columns that it came with. So it takes along the values by which other rules reject it:
- * numbers if those will do, and else short texts.
+ * numbers and missing values if those will do, and else short texts.
  */
 final class RejectingColumns {
   /** Each column that is tried costs a test of the event. */
@@ -27,7 +27,10 @@ final class RejectingColumns {
   /** The values that it may take along, the cheaper first. */
   private static final List<Predicate<Value>> KINDS =
       List.of(
-          value -> value instanceof Value.Int || value instanceof Value.Chance,
+          value ->
+              value instanceof Value.Int
+                  || value instanceof Value.Chance
+                  || value instanceof Value.Absent,
           value -> value instanceof Value.Text text && text.text().length() <= MOST_TEXT_CHARS);
 
   private RejectingColumns() {}

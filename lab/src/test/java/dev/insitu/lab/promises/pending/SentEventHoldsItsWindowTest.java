@@ -1000,6 +1000,32 @@ class SentEventHoldsItsWindowTest {
     assertHeldByText("2".repeat(100), false, false);
   }
 
+  @Test
+  void aCallHoldsNoRuleThatRejectsItForAMissingValue() {
+    String first = untimedRule("first").replace("BY caller", "BY LEFT(caller, 5)");
+    Stage stage =
+        new Stage(
+            TIMED_STREAM.replace("duration INT", "callee TEXT NULL")
+                + untimedRule("busy").replace("premium", "callee IS NOT NULL")
+                + ";"
+                + first
+                + ";");
+    stage.pass(2_000);
+    for (int i = 0; i < 2; i++) {
+      List<Value> row = List.of(new Value.Text("+1"), Value.ABSENT, new Value.Chance(0.6));
+      Event call = new Event(stage.active().nowMs(), "s0", row);
+      stage.offer("", new Batch(stage.world.script.streams().get(0), null, 0, List.of(call)));
+      stage.pass(2_000);
+    }
+    loseWithAllCoordinators(stage, "s0");
+    for (int i = 0; i < 3; i++) {
+      callWithCallee(stage, "s1", "+3", 0.95);
+    }
+    stage.pass(2_000);
+
+    assertThat(stage.alerts()).filteredOn(it -> it.rule().equals("busy")).hasSize(1);
+  }
+
   private static void assertHeldByText(String callee, boolean takeover, boolean held) {
     String first = untimedRule("first").replace("BY caller", "BY LEFT(caller, 5)");
     Stage stage =
