@@ -13,6 +13,8 @@ Both must have passed, so that an error in one of the two loses no gap.
 
 **Test.** `GapOfALongRuleTest`, with and without a takeover. Its other cases check that a late event among those windows still gets its gap. The long run was not repeated.
 
-**What is left.** A new owner does not know the ages of settled events. If it takes over in the first 15 s of an outage, before the log has that site's debt, it may still go by the known events. We have this from reading, and the three early takeovers of `GapOfALongRuleTest` do not show it.
+**An early takeover.** A new owner knows the ages of settled events only from the absent site's debt, which is logged after 15 s. Three early takeovers showed no needless gap, and we had the case only from reading.
+It also takes a settling of the other sites within those 15 s, which comes once a minute. A sweep over the minute showed it at one of ten instants.
+The lead now puts that settling off until the log has the debt, by half a minute at most. Logging the debt at once would have charged every short outage with late events that were about to expire.
 
 The same run showed [cluster time creeping ahead](time-crept-ahead.md).

@@ -16,6 +16,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +25,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,8 +38,17 @@ import org.jspecify.annotations.Nullable;
 public final class GapTracker {
   private static final long MINUTE_MS = 60_000;
 
+  /** A site that has been unheard for so long has its debt logged. */
+  private static final long LONG_AWAY_MS = MINUTE_MS / 4;
+
+  /** Sites are settled up to so long ago. By then the log has the debts of all owners. */
+  private static final long SETTLED_AFTER_MS = MINUTE_MS / 2;
+
   private static final class Debt {
     long fromMs = Time.MAX_TIME;
+
+    /** What the log has. It is kept apart, so that it ends when the log drops it. */
+    long loggedFromMs = Time.MAX_TIME;
 
     /**
      * The oldest pending window. If it is at the horizon already, a brief absence loses nothing
@@ -47,6 +58,10 @@ public final class GapTracker {
 
     Command.@Nullable Gap gap;
     AlertProposer.@Nullable Ticket ticket;
+
+    long oldestMs() {
+      return Math.min(fromMs, loggedFromMs);
+    }
   }
 
   private final Topology topology;
@@ -62,6 +77,9 @@ public final class GapTracker {
    * this minute and the one before, unless the checkpoints show them to be decided.
    */
   private final NavigableMap<Long, Long> oldestUndecided = new TreeMap<>();
+
+  /** For each site, the beat of its last return after which it was complete and owed no gap. */
+  private final Map<SiteStream, Long> returnBeats = new HashMap<>();
 
   /** The {@link #decidedBeat} when the sites were last settled. */
   private long settledAfterBeat = Long.MIN_VALUE;
@@ -178,14 +196,18 @@ public final class GapTracker {
   }
 
   private void note(SiteId site, long fromMs) {
-    Debt debt = debts.computeIfAbsent(streams.of(site), unused -> new Debt());
-    debt.gap = fromMs < debt.fromMs ? null : debt.gap;
+    Debt debt = debtOf(streams.of(site));
     debt.fromMs = Math.min(debt.fromMs, fromMs);
+  }
+
+  private Debt debtOf(SiteStream stream) {
+    return debts.computeIfAbsent(stream, unused -> new Debt());
   }
 
   /** Drops the debts, because another location now keeps them. */
   public void clear() {
     debts.clear();
+    returnBeats.clear();
     oldestByMinute.clear();
     oldestUndecided.clear();
   }
@@ -198,37 +220,98 @@ public final class GapTracker {
       minute = Math.floorDiv(nowMs, MINUTE_MS);
       oldestByMinute.headMap(minute - Time.KEPT_MS / MINUTE_MS).clear();
     }
-    long decidedBeat = decidedBeat();
     oldestUndecided
-        .headMap(Math.max(decidedBeat, topology.beatOf((minute - 1) * MINUTE_MS)))
+        .headMap(Math.max(decidedBeat(Map.of()), topology.beatOf((minute - 1) * MINUTE_MS)))
         .clear();
     long oldestMs = oldestUndecided.values().stream().reduce(Time.MAX_TIME, Math::min);
     // What waits for a shard's turn grows old just as what waits for a site does.
     boolean stuck = shards.delayMs(nowMs) > MINUTE_MS / 2;
+    Set<SiteStream> known = knownWhileUnheard(shards, nowMs);
     for (SiteStream stream : streams.all()) {
+      if (stuck || isAway(stream) && !known.contains(stream)) {
+        note(stream.site, oldestMs);
+      } else if (isAway(stream)) {
+        note(stream.site, Math.max(oldestMs, stream.changedMs - MINUTE_MS));
+      }
       // A site may also have come back while this coordinator only stood by.
       long owedMs = alertLog.owedFromMs(stream.site.name());
-      if (stuck || isAway(stream)) {
-        note(stream.site, Math.min(owedMs, oldestMs));
-      } else if (owedMs < Time.MAX_TIME) {
-        note(stream.site, owedMs);
+      if (owedMs < Time.MAX_TIME || debts.containsKey(stream)) {
+        debtOf(stream).loggedFromMs = owedMs;
       }
     }
     passOnDebts(nowMs);
     debts.entrySet().removeIf(entry -> pay(entry.getKey(), entry.getValue(), nowMs) && !stuck);
-    if (lead && (Math.abs(nowMs - settledMs) >= MINUTE_MS || endsADebt(decidedBeat))) {
-      settledMs = nowMs;
-      settledAfterBeat = decidedBeat;
-      settle(shards, nowMs);
+    streams.all().stream()
+        .filter(stream -> !debts.containsKey(stream))
+        .forEach(stream -> returnBeats.put(stream, topology.beatOf(stream.changedMs)));
+    if (lead && !awaitsADebt(nowMs)) {
+      long decidedBeat = decidedBeat(withLoggedDebts(known, nowMs));
+      Set<SiteStream> leftAgain = leftAgain(known, decidedBeat, nowMs);
+      if (Math.abs(nowMs - settledMs) >= MINUTE_MS
+          || endsADebt(decidedBeat)
+          || !leftAgain.isEmpty()) {
+        settledMs = nowMs;
+        settledAfterBeat = decidedBeat;
+        settle(shards, leftAgain, nowMs);
+        returnBeats.keySet().removeAll(leftAgain);
+      }
     }
   }
 
-  /** The checkpoints show that nothing waits of all that was reported before this beat. */
-  private long decidedBeat() {
+  /**
+   * The unheard sites of which this owner has every ceiling. A window that needs one of them is
+   * then reported as pending. For any other absent site, all that is undecided counts as waiting.
+   */
+  private Set<SiteStream> knownWhileUnheard(ShardDispatcher shards, long nowMs) {
+    Set<SiteStream> known = new HashSet<>();
+    streams.all().stream()
+        .filter(stream -> !stream.heard && stream.isComplete() && !stream.hasUnfinishedScans())
+        .forEach(known::add);
+    for (EvaluationContext context :
+        known.isEmpty() ? List.<EvaluationContext>of() : shards.contexts(nowMs)) {
+      for (LaneRule rule : context.lane().members()) {
+        known.removeIf(
+            stream ->
+                context.lane().covers(stream.site.name())
+                    && (context.lagsAnywhere(rule)
+                        || context.allowances().isUnchecked(rule, stream.site)));
+      }
+    }
+    return known;
+  }
+
+  /** With the last beat of each. */
+  private static Map<String, Long> withLoggedDebts(Set<SiteStream> known, long nowMs) {
+    return known.stream()
+        .filter(stream -> nowMs - stream.changedMs >= SETTLED_AFTER_MS)
+        .collect(Collectors.toMap(stream -> stream.site.name(), stream -> stream.closedBeat));
+  }
+
+  /**
+   * Only a site's debt tells the next owner how old the settled events are that wait for it. So the
+   * others are not settled just after it has left, unless sites keep leaving.
+   */
+  private boolean awaitsADebt(long nowMs) {
+    return Math.abs(nowMs - alertLog.settledMs()) < MINUTE_MS + 2 * SETTLED_AFTER_MS
+        && streams.all().stream()
+            .anyMatch(
+                stream ->
+                    !stream.heard && alertLog.owedFromMs(stream.site.name()) == Time.MAX_TIME);
+  }
+
+  /**
+   * The checkpoints show that nothing waits of all that was reported before this beat, except for
+   * what waits for these sites since the beats in which they left.
+   */
+  private long decidedBeat(Map<String, Long> apartFrom) {
     long beat = Long.MAX_VALUE;
     for (Command.Checkpoint checkpoint : checkpointsOf(Shards.ALL)) {
-      beat = checkpoint.laggards().values().stream().reduce(beat, Math::min);
       beat = Math.min(beat, checkpoint.beat());
+      for (Map.Entry<String, Long> laggard : checkpoint.laggards().entrySet()) {
+        if (laggard.getValue() < apartFrom.getOrDefault(laggard.getKey(), Long.MAX_VALUE)) {
+          beat = Math.min(beat, laggard.getValue());
+        }
+      }
       for (Command.Checkpoint.OpenKey key : checkpoint.openKeys()) {
         beat = Math.min(beat, key.sinceBeat());
       }
@@ -244,6 +327,23 @@ public final class GapTracker {
         .filter(stream -> isHeldAgainst(stream.site.name()) && !debts.containsKey(stream))
         .map(stream -> topology.beatOf(stream.changedMs))
         .anyMatch(returnBeat -> settledAfterBeat <= returnBeat && returnBeat < decidedBeat);
+  }
+
+  /**
+   * The sites that were cut off again before the checkpoints showed their last backlog to be
+   * decided. They are settled once the owners log the debts of the new cut, and before the other
+   * sites' events since then are settled.
+   */
+  private Set<SiteStream> leftAgain(Set<SiteStream> known, long decidedBeat, long nowMs) {
+    return known.stream()
+        .filter(stream -> returnBeats.getOrDefault(stream, Long.MAX_VALUE) < decidedBeat)
+        .filter(stream -> isLongAway(stream, nowMs))
+        .filter(stream -> nowMs - stream.changedMs < SETTLED_AFTER_MS - Time.NOTICE_MS)
+        .filter(
+            stream ->
+                topology.timeOf(alertLog.settledBeat(stream.site.name()))
+                    < stream.changedMs - 3 * MINUTE_MS)
+        .collect(Collectors.toSet());
   }
 
   /** Whether the log has a debt of the site, or has not settled it for some minutes. */
@@ -303,14 +403,13 @@ public final class GapTracker {
    * settled no further than its lagging rules and the checkpoints of all shards, whoever owns them,
    * so that a new owner finds what they have let expire.
    */
-  private void settle(ShardDispatcher shards, long nowMs) {
-    long beat = topology.beatOf(nowMs - MINUTE_MS / 2);
+  private void settle(ShardDispatcher shards, Set<SiteStream> leftAgain, long nowMs) {
+    long beat = topology.beatOf(nowMs - SETTLED_AFTER_MS);
     Map<String, Long> laggards = new TreeMap<>();
     Map<String, Long> firstOpenBeats = new TreeMap<>();
     List<EvaluationContext> contexts = shards.contexts(nowMs);
     List<Command.Checkpoint> checkpoints = checkpointsOf(Shards.ALL);
-    long checkpointedBeat =
-        checkpoints.stream().mapToLong(Command.Checkpoint::beat).min().orElseThrow();
+    long checkpointedBeat = checkpointedBeat();
     Set<String> awaited = new HashSet<>();
     checkpoints.forEach(checkpoint -> awaited.addAll(checkpoint.laggards().keySet()));
     for (SiteStream stream : streams.all()) {
@@ -320,12 +419,14 @@ public final class GapTracker {
           laggingBeat < topology.beatOf(nowMs)
               ? Math.min(checkpointedBeat, beat - (topology.beatOf(nowMs) - laggingBeat))
               : checkpointedBeat;
-      if (isAway(stream)
+      if (leftAgain.contains(stream)) {
+        laggards.put(stream.site.name(), Math.min(beat, settledAfterBeat));
+      } else if (isAway(stream)
           || awaited.contains(stream.site.name())
           || stream.closedBeat < beat
           || debts.containsKey(stream)
           || (settledBeat < beat
-              && nowMs - stream.changedMs < MINUTE_MS / 2
+              && nowMs - stream.changedMs < SETTLED_AFTER_MS
               && settledAfterBeat <= topology.beatOf(stream.changedMs))) {
         // The record replaces the last one, so it repeats all that was known of the site.
         laggards.put(stream.site.name(), settledBeat);
@@ -351,6 +452,13 @@ public final class GapTracker {
       }
     }
     proposer.propose(new Command.Settled(beat, laggards, firstOpenBeats));
+  }
+
+  private long checkpointedBeat() {
+    return checkpointsOf(Shards.ALL).stream()
+        .mapToLong(Command.Checkpoint::beat)
+        .min()
+        .orElseThrow();
   }
 
   private List<Command.Checkpoint> checkpointsOf(long shards) {
@@ -390,7 +498,7 @@ public final class GapTracker {
     String site = stream.site.name();
     Command due = null;
     if (isAway(stream)) {
-      boolean longAway = !stream.heard && nowMs - stream.changedMs > MINUTE_MS / 4;
+      boolean longAway = isLongAway(stream, nowMs);
       if (longAway) {
         note(stream.site, debt.pendingFromMs);
       }
@@ -398,12 +506,15 @@ public final class GapTracker {
           longAway && debt.fromMs < alertLog.owedFromMs(site)
               ? new Command.Owed(site, Math.floorDiv(debt.fromMs, MINUTE_MS) * MINUTE_MS)
               : null;
-    } else if (!isTooOld(debt.fromMs, nowMs)) {
+    } else if (!isTooOld(debt.oldestMs(), nowMs)) {
       return true;
     } else {
       // Further windows expire while a gap waits for the log.
-      if (debt.gap == null || isTooOld(debt.gap.untilMs(), nowMs)) {
-        debt.gap = new Command.Gap(site, debt.fromMs, minute * MINUTE_MS - Time.LATEST_MS, nowMs);
+      if (debt.gap == null
+          || debt.oldestMs() < debt.gap.fromMs()
+          || isTooOld(debt.gap.untilMs(), nowMs)) {
+        debt.gap =
+            new Command.Gap(site, debt.oldestMs(), minute * MINUTE_MS - Time.LATEST_MS, nowMs);
       }
       if (alertLog.hasGap(site, debt.gap.fromMs(), debt.gap.untilMs())) {
         return true;
@@ -418,6 +529,10 @@ public final class GapTracker {
 
   private static boolean isAway(SiteStream stream) {
     return !stream.heard || !stream.isComplete() || !stream.replay.isDone();
+  }
+
+  private static boolean isLongAway(SiteStream stream, long nowMs) {
+    return !stream.heard && nowMs - stream.changedMs > LONG_AWAY_MS;
   }
 
   private static boolean isTooOld(long timeMs, long nowMs) {

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * The keys' events are an hour old and long judged when s2 is cut off. New events then have some of
@@ -61,6 +62,17 @@ class GapOfALongRuleTest {
     assertThat(stage.gaps()).isEmpty();
   }
 
+  /** The log settles the other sites once a minute, which may be just after the cut. */
+  @ParameterizedTest
+  @ValueSource(longs = {0, 6, 12, 18, 24, 30, 36, 42, 48, 54})
+  void norAtAnyTimeOfTheMinute(long second) {
+    cutAndReopenOldWindows(second * 1_000);
+    stage.pass(6_000);
+    healAfter(4 * MINUTE_MS, true);
+
+    assertThat(stage.gaps()).isEmpty();
+  }
+
   private void cutWhileOldWindowsReopen() {
     cutAndReopenOldWindows();
     stage.pass(30_000);
@@ -70,12 +82,16 @@ class GapOfALongRuleTest {
   }
 
   private void cutAndReopenOldWindows() {
+    cutAndReopenOldWindows(0);
+  }
+
+  private void cutAndReopenOldWindows(long delayMs) {
     stage.pass(2 * MINUTE_MS);
     for (int i = 0; i < 600; i++) {
       call(random.nextInt(KEYS), random.nextInt(3), 55 * MINUTE_MS);
       stage.pass(100);
     }
-    stage.pass(7 * MINUTE_MS);
+    stage.pass(7 * MINUTE_MS + delayMs);
     stage.cut("s2");
     stage.pass(3_000);
     for (int key = 0; key < KEYS; key++) {

@@ -3,16 +3,13 @@ package dev.insitu.lab.promises.durability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.testing.KnownBug;
 import java.util.Collections;
-import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** Claims for late events reach back twice as far as the events, and s2 is cut off meanwhile. */
 class NeedlessGapTest {
@@ -45,36 +42,72 @@ class NeedlessGapTest {
                 gap.site().equals("s2") && gap.fromMs() <= oldestMs && oldestMs <= gap.untilMs());
   }
 
-  @Test
+  /** The shorter returns end before the next checkpoints. */
+  @CartesianTest
   @Tag("slow")
-  void twoCutsWithAShortReturnBetweenThemDoNotAddUp() {
-    assertThat(gapsAfterTwoCuts(15_000)).isEmpty();
-  }
-
-  @Test
-  @Tag("slow")
-  @ExpectedToFail(
-      value = "Only a checkpoint shows that a backlog is decided.",
-      withExceptions = KnownBug.class)
-  void norDoTheyIfItEndsBeforeTheNextCheckpoint() {
-    List<Command.Gap> gaps = gapsAfterTwoCuts(4_000);
-
-    KnownBug.breaks(() -> assertThat(gaps).isEmpty());
-  }
-
-  private static List<Command.Gap> gapsAfterTwoCuts(long returnMs) {
+  void twoCutsWithAShortReturnBetweenThemDoNotAddUp(
+      @CartesianTest.Values(longs = {4_000, 15_000}) long returnMs,
+      @CartesianTest.Values(booleans = {false, true}) boolean isAnotherAway) {
+    // An alert that left the other site out would owe a revision, and so a gap.
+    double premium = isAnotherAway ? 0.001 : 1;
     Stage plain = new Stage(Stage.RULES);
     plain.pass(2 * MINUTE_MS);
     for (int cut = 0; cut < 2; cut++) {
       plain.cut("s0");
-      plain.call("s0", 2, 1);
-      plain.pass(35 * MINUTE_MS);
+      plain.call("s0", 2, premium);
+      plain.pass(30 * MINUTE_MS);
+      if (isAnotherAway && cut == 0) {
+        plain.cut("s1");
+      }
+      plain.pass(5 * MINUTE_MS);
       plain.heal("s0");
       plain.pass(cut == 0 ? returnMs : 15_000);
     }
+    if (isAnotherAway) {
+      plain.heal("s1");
+      plain.pass(15_000);
+    }
 
-    assertThat(plain.alerts()).hasSize(2);
-    return plain.gaps();
+    assertThat(plain.alerts()).hasSize(isAnotherAway ? 0 : 2);
+    assertThat(plain.gaps()).isEmpty();
+  }
+
+  /** The first site's backlog has a window that only the second could decide. */
+  @CartesianTest
+  @Tag("slow")
+  void aBacklogThatWaitsForAnotherSiteStillGetsItsGap(
+      @CartesianTest.Values(booleans = {false, true}) boolean isCutAgain,
+      @CartesianTest.Values(booleans = {false, true}) boolean takeover) {
+    Stage plain = new Stage(Stage.RULES);
+    plain.pass(2 * MINUTE_MS);
+    plain.call("s1", 1, 0.9);
+    plain.pass(3_000);
+    plain.cut("s0");
+    long endMs = plain.active().nowMs();
+    plain.call("s0", 1, 0.9, endMs);
+    plain.pass(30 * MINUTE_MS);
+    plain.cut("s1");
+    plain.pass(5 * MINUTE_MS);
+    plain.heal("s0");
+    plain.pass(4_000);
+    if (isCutAgain) {
+      plain.cut("s0");
+    }
+    plain.pass(MINUTE_MS);
+    if (takeover) {
+      plain.restartCoordinators();
+    }
+    plain.pass(35 * MINUTE_MS);
+    if (isCutAgain) {
+      plain.heal("s0");
+    }
+    plain.heal("s1");
+    plain.pass(15_000);
+
+    assertThat(plain.alerts()).isEmpty();
+    assertThat(plain.gaps())
+        .anyMatch(
+            gap -> gap.site().equals("s1") && gap.fromMs() <= endMs && endMs <= gap.untilMs());
   }
 
   /** Returns the time of the oldest event, which is five minutes later still. */
