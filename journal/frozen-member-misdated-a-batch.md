@@ -11,11 +11,20 @@ An entry that was merely held up is written again. A member that has checked its
 
 `WrongWallClocksTest` has the log's refusal, and `SaveQueueTest` the member's answers. It was not tried on a frozen machine.
 
+## Shorter freezes
+
+The limit of 2 s was meant to spare the entries that an election holds up. That was needless, since such an entry is only written again. From feature level 15 the limit is the clocks' tolerance of 250 ms.
+Beats are half a second apart, so every freeze of over 0.75 s is now caught, where it took 2.5 s.
+
 ## Cost
 
-A batch whose entry takes over 2 s to reach the leader's log gets 503, where it might have been saved late.
+An entry that a beat overtakes by over 250 ms is written twice. Its batch gets 503 if it is 1.5 s old by then. We did not time that under load.
 
 ## What is left
 
-After a freeze of under 2.5 s, events can be dated early by as much. An election holds up an honest entry for nearly as long, and refusing those would fail batches at each change of the leader.
-`WrongWallClocksTest` has that as an expected failure.
+After a freeze of under 0.75 s, events can be dated early by as much, until the next beat. `WrongWallClocksTest` has that as an expected failure.
+
+| option | why it was not built |
+| --- | --- |
+| The leader holds each forwarded entry against its own clock | Members' clocks may differ by half a second, so it would catch little more. |
+| A member asks a second one for the time before each entry | It is exact, but each acknowledgement would wait for a further round trip, and for a peer's core thread. |

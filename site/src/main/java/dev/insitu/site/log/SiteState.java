@@ -57,9 +57,11 @@ public final class SiteState {
 
   /**
    * An entry that is so far behind the log may come from a member whose clocks were frozen, and
-   * that has misdated its events. No election holds one up for so long.
+   * that has misdated its events. If it was only held up, its member writes it again.
    */
-  private static final long STALE_STAMP_MS = 2_000;
+  private static final long STALE_STAMP_MS = Time.CLOCK_TOLERANCE_MS;
+
+  private static final long STALE_STAMP_BEFORE_V15_MS = 2_000;
 
   private final String site;
   private final Topology topology;
@@ -359,7 +361,9 @@ public final class SiteState {
     if (sealed || doubt.failed() || proposerEpoch != epoch) {
       return new Receipt.TryAgain();
     }
-    if (stampMs < closedMs() - STALE_STAMP_MS && catalog.level().allows(FeatureLevel.V13)) {
+    long staleMs =
+        catalog.level().allows(FeatureLevel.V15) ? STALE_STAMP_MS : STALE_STAMP_BEFORE_V15_MS;
+    if (stampMs < closedMs() - staleMs && catalog.level().allows(FeatureLevel.V13)) {
       return new Receipt.TryAgain();
     }
     BatchCodec.Header header = BatchCodec.Header.read(new ByteReader(offer.batch()));

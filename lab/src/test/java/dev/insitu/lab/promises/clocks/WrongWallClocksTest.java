@@ -114,17 +114,16 @@ class WrongWallClocksTest {
     KnownBug.breaks(() -> assertThat(site.get(0).nowMs() - trueMs()).isBetween(-250L, 250L));
   }
 
-  @Test
-  void theLogTakesNoBatchFromAMemberJustAfterItWasFrozenWithItsClocks() {
-    assertThat(offerJustAfterAFreeze(20_000)).isEqualTo(new Receipt.TryAgain());
+  @ParameterizedTest
+  @ValueSource(longs = {800, 1_500, 20_000})
+  void theLogTakesNoBatchFromAMemberJustAfterItWasFrozenWithItsClocks(long frozenMs) {
+    assertThat(offerJustAfterAFreeze(frozenMs)).isEqualTo(new Receipt.TryAgain());
   }
 
   @Test
-  @ExpectedToFail(
-      value = "An election can hold up an entry as long.",
-      withExceptions = KnownBug.class)
-  void norAfterAShortFreeze() {
-    Receipt receipt = offerJustAfterAFreeze(1_500);
+  @ExpectedToFail(value = "No beat was closed meanwhile.", withExceptions = KnownBug.class)
+  void norAfterAFreezeBetweenTwoBeats() {
+    Receipt receipt = offerJustAfterAFreeze(400);
 
     KnownBug.breaks(() -> assertThat(receipt).isEqualTo(new Receipt.TryAgain()));
   }
