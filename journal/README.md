@@ -162,7 +162,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A deletion or an activation that was held up took effect in the past](change-that-was-held-up.md)
 - [An alert got no revision once one of its sites had been removed](revision-after-a-removal.md)
 - [A revision kept a certainty that rested on a removed site](certain-revision-after-a-removal.md)
-- [A revision's evidence can lack a step of its pattern](revision-that-lacks-a-step.md)
+- [A revision showed too little, or kept a lost certainty](revision-that-lacks-a-step.md)
+- [A lost event that was dated ahead](lost-events-dated-ahead.md)
 - [An event that was known to be irrelevant held a window](event-sent-twice-held-a-window.md)
 - [Matches that had waited for all sites expired under another site's gap](gap-of-a-rule-that-waits.md)
 - [A site's gap for lost events stood in for later gaps](gap-under-a-loss.md)
@@ -446,6 +447,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A renewed HTTPS certificate was never taken up](renewal-with-a-traditional-key.md)
 - [`replace` locked out the new machine, and left the old one in](replace-after-a-recent-renewal.md)
 - [A rollback in place that no other node had seen went unnoticed](rollback-in-place.md)
+- [A reboot of the coordinators reported a loss](reboots-and-witnesses.md)
 - [One flipped bit in an archive lost matches, or took a site down](rotten-archive.md)
 - [A `FROM NOW` rule that was put again on emptied coordinators counted anew](rule-put-again-after-a-loss-counts-anew.md)
 - [A long rule that named a removed site could not be changed](rule-that-names-a-removed-site.md)

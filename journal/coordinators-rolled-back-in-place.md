@@ -28,8 +28,8 @@ Two cases remain:
 
 ## Test
 
-`LogWitnessesTest`, and `NodeTest.aRollbackInPlaceOfAllVotersIsNoticedByASiteThatHasRestartedToo`. `RestorableGroupTest.aRebootOfAllThatLosesNothingRecordsNoLoss` shows
-the needless gap, and is expected to fail. The other case [a reader can show](clients-as-witnesses.md).
+`LogWitnessesTest`, and `NodeTest.aRollbackInPlaceOfAllVotersIsNoticedByASiteThatHasRestartedToo`. The needless gap
+[has since been mended](reboots-and-witnesses.md). The other case [a reader can show](clients-as-witnesses.md).
 
 ## Cost
 

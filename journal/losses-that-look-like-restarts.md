@@ -1,6 +1,7 @@
 # Open bugs in which two histories look alike
 
 In each of these, the nodes see just the same in a harmless history and in a harmful one, and the promises ask for different answers. These are arguments. None of the rejected changes was built.
+[The reboot](reboots-and-witnesses.md) and [the event that was dated ahead](lost-events-dated-ahead.md) have since been narrowed, by giving the nodes more to see.
 
 | bug | the history that looks the same | rejected change, and why | expected failure in |
 | --- | --- | --- | --- |

@@ -37,3 +37,8 @@ Until the site has caught up, the rule shows as `lagging`, its keys are `pending
 
 Who is left out is not in the log. If all coordinators restart after the site's return, or take over when only the events since its return are left, the rule lags at all sites for the rest, as it did before.
 So does a key that is too costly for one turn.
+
+## Lanes that begin anew
+In seeds 2000447100134 and 2000447100056, the checker found a site named that had no fault. Each site had been away when a loss was accepted, which makes all lanes begin anew, and the ordeal throttled it.
+So it was still working off what it had missed, just as for a rule that went live meanwhile. The checker knew only versions and filters as such beginnings.
+It now knows the third, on the same terms: the site was away at that instant, and is still throttled.

@@ -128,6 +128,7 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
               case "seenBefore" -> Optional.of(new Seen((long) arguments[0] - 1, -1, 7));
               case "witness" -> completedFuture(witnessed.add((Seen) arguments[0]));
               case "severityOf" -> Optional.empty();
+              case "asRaised" -> arguments[0];
               case "isRestored" -> false;
               default -> 0L;
             };

@@ -64,7 +64,8 @@ public final class DataFormat {
     }
   }
 
-  private static FeatureLevel levelOf(Path folder) throws IOException {
+  /** Of a folder that has been claimed. */
+  public static FeatureLevel levelOf(Path folder) throws IOException {
     return require(
         folder, Files.readString(folder.resolve(MARKER), StandardCharsets.ISO_8859_1).strip());
   }

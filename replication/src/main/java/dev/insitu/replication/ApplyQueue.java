@@ -140,8 +140,11 @@ public final class ApplyQueue {
     return waiters.computeIfAbsent(index, key -> new CompletableFuture<>());
   }
 
-  Optional<byte[]> restoreEntry(long lastIndex, long term) {
-    return replica.restoreEntry(lastIndex, LogPosition.generation(term));
+  Optional<byte[]> restoreEntry(long lastIndex, long term, boolean looksLikeReboot) {
+    long generation = LogPosition.generation(term);
+    return looksLikeReboot
+        ? replica.rebootEntry(lastIndex, generation)
+        : replica.restoreEntry(lastIndex, generation);
   }
 
   public void checkSnapshotFile(Path file) throws IOException {

@@ -64,6 +64,7 @@ final class Member {
   private CompletableFuture<Boolean> caughtUp = CompletableFuture.completedFuture(false);
   private CompletableFuture<Void> scrub = CompletableFuture.completedFuture(null);
   private OptionalLong restoredAt = OptionalLong.empty();
+  private boolean looksLikeReboot;
   private boolean givesWay;
   private long unmaintainedMs;
 
@@ -165,6 +166,7 @@ final class Member {
     } else if (gate.termFloor().orElse(0) > store.term()) {
       // An override has raised the floor since Raft started.
       restoredAt = monitor.restores.restoredAt(true);
+      looksLikeReboot = false;
       caughtUp = CompletableFuture.completedFuture(false);
       long term = LogPosition.freshTerm(gate.termFloor().getAsLong(), System.currentTimeMillis());
       store.saveIdentity(store.identity().restoredIn(term - 1));
@@ -225,7 +227,7 @@ final class Member {
   /** Until this is done the member does not serve, and its files show that it is still owed. */
   private CompletableFuture<?> announceRestore() {
     return restoredAt.stream()
-        .mapToObj(lastIndex -> queue.restoreEntry(lastIndex, store.term()))
+        .mapToObj(lastIndex -> queue.restoreEntry(lastIndex, store.term(), looksLikeReboot))
         .flatMap(Optional::stream)
         .map(appends::append)
         .findAny()
@@ -233,8 +235,9 @@ final class Member {
   }
 
   private void startRaft(long termFloor) throws IOException {
-    restoredAt =
-        monitor.restores.restoredAt(store.isForced() || monitor.identities.hasMetOtherLog());
+    boolean forced = store.isForced() || monitor.identities.hasMetOtherLog();
+    restoredAt = monitor.restores.restoredAt(forced);
+    looksLikeReboot = !forced && monitor.restores.looksLikeReboot(store.wasOnlyRebooted());
     long term =
         mayRepeatTerms(termFloor)
             ? LogPosition.freshTerm(Math.max(termFloor, store.term()), System.currentTimeMillis())

@@ -146,6 +146,14 @@ public interface ReplicatedLog extends AutoCloseable {
     }
 
     /**
+     * The same if the only sign of a restore is a reboot of most members. A replica that has
+     * witnesses outside the group can ask those whether anything is lost.
+     */
+    default Optional<byte[]> rebootEntry(long lastIndex, long generation) {
+      return restoreEntry(lastIndex, generation);
+    }
+
+    /**
      * The entries that follow were written after a {@link #forceVote}, and acknowledged ones may be
      * missing before them. Every member is told at the same place in the log, and again when it
      * replays that place or starts after it. The number rises with each such event.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.replication.disk.LogFolder;
 import dev.insitu.replication.election.VoteGate;
-import dev.insitu.testing.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,7 +17,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A group like the coordinators' needs no command after a restore, and records only real ones. */
 class RestorableGroupTest {
@@ -48,7 +46,6 @@ class RestorableGroupTest {
     "UNPOWERED, UNPOWERED, UNPOWERED, false",
     "COPY, UNPOWERED, UNPOWERED, false",
     "REBOOTED, OWN, OWN, false",
-    "REBOOTED, REBOOTED, REBOOTED, true",
     "SWAPPED, SWAPPED, SWAPPED, true",
     "COPY, COPY, COPY, true",
     "COPY, EMPTY, OWN, true",
@@ -114,18 +111,30 @@ class RestorableGroupTest {
         .toList();
   }
 
-  /** A known issue: see journal/coordinators-rolled-back-in-place.md. */
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void aRebootOfAllThatLosesNothingRecordsNoLoss() throws Exception {
+  /** The replica's own witnesses then decide whether anything is lost. */
+  @ParameterizedTest
+  @CsvSource({
+    "REBOOTED, REBOOTED, REBOOTED, rebooted",
+    "REBOOTED, REBOOTED, OWN, rebooted",
+    "REBOOTED, REBOOTED, EMPTY, rebooted",
+    "REBOOTED, EMPTY, EMPTY, restored",
+    "REBOOTED, SWAPPED, SWAPPED, restored"
+  })
+  void aRebootOfMostIsToldFromALoss(Disk m0, Disk m1, Disk m2, String entry) throws Exception {
     try (Group group = restorableGroup()) {
       group.startAll();
+      List<String> early = group.writeSeries("m0", "early", 3, 100);
+      group.assertAllHold(early);
       group.stopAll();
-      for (String name : group.names) {
-        harm(group, name, Disk.REBOOTED);
-      }
+      harm(group, "m0", m0);
+      harm(group, "m1", m1);
+      harm(group, "m2", m2);
+
       group.startAll();
-      KnownBug.breaks(() -> assertThat(group.tape("m0").texts()).doesNotContain(Tape.RESTORED));
+
+      group.assertAllHold(List.of("early2", entry));
+      assertThat(group.tape("m0").texts())
+          .doesNotContain(entry.equals(Tape.RESTORED) ? Tape.REBOOTED : Tape.RESTORED);
     }
   }
 

@@ -20,6 +20,7 @@ import java.util.function.BiConsumer;
 final class Tape implements ReplicatedLog.Replica {
   static final String POISON = "poison";
   static final String RESTORED = "restored";
+  static final String REBOOTED = "rebooted";
 
   final NavigableMap<Long, String> entries = new ConcurrentSkipListMap<>();
   final AtomicLong steps = new AtomicLong();
@@ -78,6 +79,11 @@ final class Tape implements ReplicatedLog.Replica {
       return Optional.of(new byte[(int) RaftLog.MAX_IN_FLIGHT_BYTES + 1]);
     }
     return recordsRestores ? Optional.of(Group.bytes(RESTORED)) : Optional.empty();
+  }
+
+  @Override
+  public Optional<byte[]> rebootEntry(long lastIndex, long generation) {
+    return restoreEntry(lastIndex).map(restored -> Group.bytes(REBOOTED));
   }
 
   @Override

@@ -632,6 +632,57 @@ class NodeTest {
   }
 
   @Test
+  void aRebootOfAllVotersThatASiteOutlivesLeavesNoGap() throws Exception {
+    List<String> coordinators = NAMES.subList(3, 6);
+    save("a", "+1,3000,1");
+    awaitAlert("+1");
+    coordinators.forEach(name -> nodes.remove(name).close());
+
+    reboot(coordinators);
+    save("a", "+2,3000,1");
+
+    assertThat(awaitAlert("+2").get("offset").asLong()).isEqualTo(1);
+    assertThat(call("z", "GET", "/v1/alerts?from=2&wait=6000", "").get("records")).isEmpty();
+  }
+
+  /** The log has no record, so only the members' notes show that it was longer. */
+  @Test
+  void aStartFromSnapshotsLeavesOne() throws Exception {
+    List<String> coordinators = NAMES.subList(3, 6);
+    Map<Path, byte[]> snapshot = stopAndSnapshot(coordinators);
+    startAll(coordinators);
+    assertThat(call("z", "GET", "/v1/alerts?wait=3000", "").get("records")).isEmpty();
+    coordinators.forEach(name -> nodes.remove(name).close());
+    rollBack(coordinators, snapshot);
+
+    reboot(coordinators);
+
+    assertThat(call("z", "GET", "/v1/alerts?wait=20000", "").findValuesAsText("type"))
+        .containsExactly("gap");
+  }
+
+  @Test
+  void soDoesARebootThatNoSiteOutlives() throws Exception {
+    NAMES.forEach(name -> nodes.remove(name).close());
+
+    reboot(NAMES);
+
+    assertThat(call("z", "GET", "/v1/alerts?wait=20000", "").findValuesAsText("type"))
+        .containsExactly("gap");
+  }
+
+  /** Starts stopped nodes as if their files had been written in an earlier boot. */
+  private void reboot(List<String> group) throws Exception {
+    String bootId = Files.readString(Path.of("/proc/sys/kernel/random/boot_id"));
+    for (String name : group) {
+      Path intact = folder.data(name).resolve("log/raft/intact");
+      Files.writeString(intact, Files.readString(intact).replace(bootId, "an earlier boot"));
+      Files.write(intact.resolveSibling("mark"), new byte[0]);
+    }
+    startAll(group);
+  }
+
+  @Test
   void aSiteThatIsRolledBackWhileCutOffSavesNothingUntilTheLossIsAccepted() throws Exception {
     List<String> members = NAMES.subList(0, 3);
     NAMES.subList(3, 6).forEach(name -> nodes.remove(name).close());

@@ -2,6 +2,7 @@ package dev.insitu.site;
 
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -70,6 +71,7 @@ public final class Site {
   private final Leader leader;
   private final LoadEstimator loads = new LoadEstimator();
   private final SenderShifts senderShifts = new SenderShifts();
+  private final DatesAhead datesAhead = new DatesAhead();
   private final TrimPoints trimPoints = new TrimPoints();
   private final RollbackCheck rollbacks = new RollbackCheck();
 
@@ -378,6 +380,10 @@ public final class Site {
     if (receipt instanceof Receipt.Saved && header.sender() != null) {
       senderShifts.note(header.sender(), header.shiftMs());
     }
+    if (receipt instanceof Receipt.Saved saved) {
+      datesAhead.onSaved(header.newestMs(), saved.savedAtMs());
+      tellOfDatesAhead();
+    }
     return receipt;
   }
 
@@ -567,5 +573,12 @@ public final class Site {
       rollbacks.poll(state, nowMs);
     }
     leader.poll(state);
+    tellOfDatesAhead();
+  }
+
+  private void tellOfDatesAhead() {
+    if (leader.isLeading() && catalog().level().allows(FeatureLevel.V15)) {
+      datesAhead.poll(nowMs).ifPresent(feeds::sendToAll);
+    }
   }
 }

@@ -160,6 +160,11 @@ public interface CoordinatorApi extends NodeApi {
     return Optional.empty();
   }
 
+  /** A stored alert with just the columns that its events had. Any thread may ask. */
+  default Command.Alert asRaised(Command.Alert alert) {
+    return alert;
+  }
+
   /** Has the samples of traffic after this instant. */
   CompletableFuture<Standing> overview(long sinceMs);
 

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Renders the records of the alert log as users see them. Safe for concurrent use. */
 public final class RecordJson {
@@ -36,17 +37,26 @@ public final class RecordJson {
 
   private final Supplier<List<Schema>> streams;
   private final BiFunction<Long, Command.Alert, Optional<Severity>> severities;
+  private final UnaryOperator<Command.Alert> asRaised;
 
   /** A stream only gains columns at its end, so its latest version names those of any record. */
   public RecordJson(
       Supplier<List<Schema>> streams,
       BiFunction<Long, Command.Alert, Optional<Severity>> severities) {
+    this(streams, severities, UnaryOperator.identity());
+  }
+
+  private RecordJson(
+      Supplier<List<Schema>> streams,
+      BiFunction<Long, Command.Alert, Optional<Severity>> severities,
+      UnaryOperator<Command.Alert> asRaised) {
+    this.asRaised = asRaised;
     this.streams = streams;
     this.severities = severities;
   }
 
   public RecordJson(CoordinatorApi coordinator) {
-    this(coordinator::streams, coordinator::severityOf);
+    this(coordinator::streams, coordinator::severityOf, coordinator::asRaised);
   }
 
   /** For the alerts of rules that never change. */
@@ -132,7 +142,7 @@ public final class RecordJson {
       json.writeBooleanField("shadow", true);
     }
     if (record instanceof Command.Alert alert) {
-      writeAlert(json, offset, alert);
+      writeAlert(json, offset, asRaised.apply(alert));
     } else if (record instanceof Command.Gap gap) {
       json.writeStringField("type", "gap");
       json.writeStringField("site", gap.site());

@@ -34,6 +34,7 @@ public final class CatalogHandler implements StateHandler {
   private final StateMap<Command.Signer> signers;
   private final StateMap<Command.RuleProgress> ruleProgress;
   private final StateMap<SiteAnswered> answered;
+  private final EarlierWidths widths;
 
   public CatalogHandler(
       StateMaps maps, CatalogState catalog, SiteTable sites, HeardHandler heard, GapHandler gaps) {
@@ -45,6 +46,11 @@ public final class CatalogHandler implements StateHandler {
     signers = maps.ofCommands("signers", Command.Signer.class);
     ruleProgress = maps.ofCommands("rule progress", Command.RuleProgress.class);
     answered = maps.ofRows("site answered", SiteAnswered.parser());
+    widths = new EarlierWidths(maps);
+  }
+
+  public EarlierWidths widths() {
+    return widths;
   }
 
   @Override
@@ -55,7 +61,12 @@ public final class CatalogHandler implements StateHandler {
     router.on(Command.Found.class, this::found);
     router.on(Command.Recover.class, this::recover);
     router.on(Command.ActivateRule.class, this::activate);
-    router.on(Command.PutStream.class, (batch, put) -> change(batch, book -> book.put(put)));
+    router.on(
+        Command.PutStream.class,
+        (batch, put) -> {
+          widths.note(batch, put, catalog.rulebook().catalog());
+          change(batch, book -> book.put(put));
+        });
     router.on(
         Command.PutRule.class,
         (batch, put) ->

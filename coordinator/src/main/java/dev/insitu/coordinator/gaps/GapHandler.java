@@ -12,6 +12,8 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.DatedAhead;
 import dev.insitu.protocol.proto.SiteRemoval;
 import java.util.List;
 import java.util.OptionalLong;
@@ -36,6 +38,9 @@ public final class GapHandler implements StateHandler {
   /** By site, the span of its last gap for lost events, dated when the last of them was saved. */
   private final StateMap<Command.Gap> lostEvents;
 
+  /** By site, the first sign that it is sent events which are dated ahead. */
+  private final StateMap<DatedAhead> datedAhead;
+
   public GapHandler(
       StateMaps maps,
       RecordLog records,
@@ -51,12 +56,20 @@ public final class GapHandler implements StateHandler {
     ruleGaps = maps.ofCommands("rule gaps", Command.Gap.class);
     owed = maps.ofCommands("owed", Command.Owed.class);
     lostEvents = maps.ofCommands("lost events", Command.Gap.class);
+    datedAhead = maps.ofRows("dated ahead", DatedAhead.parser());
   }
 
   @Override
   public void register(CommandRouter router) {
     router.on(Command.Gap.class, this::add);
     router.on(Command.Owed.class, this::noteDebt);
+    router.on(
+        CommandBody.KindCase.DATED_AHEAD,
+        (batch, body) -> {
+          if (!datesAhead(body.getDatedAhead().getSite())) {
+            datedAhead.put(batch, body.getDatedAhead().getSite(), body.getDatedAhead());
+          }
+        });
   }
 
   /** When the site was removed, or {@link Time#MAX_TIME} if the log does not show that. */
@@ -89,6 +102,18 @@ public final class GapHandler implements StateHandler {
   public long lostUntilMs(String site) {
     Command.Gap last = lostEvents.get(site);
     return last == null ? Time.MIN_TIME : last.raisedAtMs();
+  }
+
+  public boolean datesAhead(String site) {
+    return datedAhead.get(site) != null;
+  }
+
+  /** As far as the log can tell, no event that the site had saved by an instant is dated later. */
+  public long datedUntilMs(String site, long savedUntilMs) {
+    DatedAhead first = datedAhead.get(site);
+    return first != null && first.getSavedAtMs() <= savedUntilMs
+        ? savedUntilMs + Time.EARLIEST_MS
+        : savedUntilMs;
   }
 
   /** The oldest window that is known to wait for the site. */

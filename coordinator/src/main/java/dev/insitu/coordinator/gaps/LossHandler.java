@@ -8,8 +8,12 @@ import dev.insitu.coordinator.log.StateHandler;
 import dev.insitu.coordinator.log.StateMap;
 import dev.insitu.coordinator.log.StateMaps;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.RebootChecked;
+import dev.insitu.protocol.proto.Rebooted;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.LongSupplier;
 
 /** Records each loss of the log's own entries that its voters or its witnesses have found. */
@@ -21,6 +25,11 @@ public final class LossHandler implements StateHandler {
   private final LongSupplier appliedIndex;
   private final StateMap<Command.Restored> restored;
   private final StateMap<Command.Secret> secret;
+
+  /** The last reboot of most voters, until it has been taken for a loss. */
+  private final StateMap<Rebooted> reboot;
+
+  private final StateMap<RebootChecked> cleared;
 
   public LossHandler(
       StateMaps maps,
@@ -36,11 +45,18 @@ public final class LossHandler implements StateHandler {
     this.appliedIndex = appliedIndex;
     restored = maps.ofCommands("restored", Command.Restored.class);
     secret = maps.ofCommands("secret", Command.Secret.class);
+    reboot = maps.ofRows("reboot", Rebooted.parser());
+    cleared = maps.ofRows("reboot cleared", RebootChecked.parser());
   }
 
   @Override
   public void register(CommandRouter router) {
     router.on(Command.Restored.class, this::noteRestore);
+    router.on(
+        CommandBody.KindCase.REBOOTED, (batch, body) -> noteReboot(batch, body.getRebooted()));
+    router.on(
+        CommandBody.KindCase.REBOOT_CHECKED,
+        (batch, body) -> noteCheck(batch, body.getRebootChecked()));
     router.on(Command.Witnessed.class, this::noteWitness);
     router.on(
         Command.Secret.class,
@@ -61,13 +77,56 @@ public final class LossHandler implements StateHandler {
         restored.get(StateMap.LATEST), () -> new Command.Restored(-1, 0));
   }
 
-  /** A log that was not yet founded has lost nothing, or else the sites will show that it has. */
+  /** The index at which the log ended at a reboot, while the witnesses have yet to be heard. */
+  public OptionalLong uncheckedReboot() {
+    Rebooted last = reboot.get(StateMap.LATEST);
+    return last == null || cleared.get(StateMap.LATEST) != null
+        ? OptionalLong.empty()
+        : OptionalLong.of(last.getLastIndex());
+  }
+
+  /** One voter may know of a loss where another has seen only a reboot. */
   private void noteRestore(Batch batch, Command.Restored restore) {
-    Command.Restored last = lastRestored();
-    if (restore.lastIndex() <= last.lastIndex() && restore.generation() <= last.generation()) {
+    Rebooted last = reboot.get(StateMap.LATEST);
+    if (isNews(batch, restore) || last != null && last.getLastIndex() <= restore.lastIndex()) {
+      publishLoss(batch, restore.atMs());
+    }
+  }
+
+  /** The witnesses are told nothing during a check, so they can't speak for a second reboot. */
+  private void noteReboot(Batch batch, Rebooted found) {
+    Command.Restored restore =
+        new Command.Restored(found.getLastIndex(), found.getGeneration(), found.getAtMs());
+    if (!isNews(batch, restore)) {
       return;
     }
-    // This gap stands for every loss that was found before it was written.
+    if (uncheckedReboot().isPresent()) {
+      publishLoss(batch, found.getAtMs());
+    } else {
+      reboot.put(batch, StateMap.LATEST, found);
+      cleared.remove(batch, StateMap.LATEST);
+    }
+  }
+
+  /** Each gateway has witnesses of its own, so one may find a loss after another has found none. */
+  private void noteCheck(Batch batch, RebootChecked check) {
+    Rebooted last = reboot.get(StateMap.LATEST);
+    if (last == null || last.getLastIndex() != check.getLastIndex()) {
+      return;
+    }
+    if (check.getMayHaveLost()) {
+      publishLoss(batch, check.getAtMs());
+    } else {
+      cleared.put(batch, StateMap.LATEST, check);
+    }
+  }
+
+  /** Several voters tell of one event. The first stands for all that was found before it. */
+  private boolean isNews(Batch batch, Command.Restored restore) {
+    Command.Restored last = lastRestored();
+    if (restore.lastIndex() <= last.lastIndex() && restore.generation() <= last.generation()) {
+      return false;
+    }
     restored.put(
         batch,
         StateMap.LATEST,
@@ -75,8 +134,14 @@ public final class LossHandler implements StateHandler {
             Math.max(restore.lastIndex(), appliedIndex.getAsLong()),
             Math.max(restore.generation(), last.generation()),
             restore.atMs()));
+    return true;
+  }
+
+  /** A log that was not yet founded has lost nothing, or else the sites will show that it has. */
+  private void publishLoss(Batch batch, long atMs) {
+    reboot.remove(batch, StateMap.LATEST);
     if (catalog.isFounded()) {
-      gaps.publishLoss(batch, settled.unsettledFromMs(), restore.atMs());
+      gaps.publishLoss(batch, settled.unsettledFromMs(), atMs);
     }
   }
 
@@ -86,6 +151,7 @@ public final class LossHandler implements StateHandler {
       // loss.
       long leastMs =
           Math.max(witnessed.offset(), records.written()) / GapHandler.OFFSETS_PER_MS + 1;
+      reboot.remove(batch, StateMap.LATEST);
       gaps.publishLoss(batch, settled.unsettledFromMs(), Math.max(witnessed.atMs(), leastMs));
     }
   }

@@ -4,9 +4,12 @@ import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message.Incarnation;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.DatedAhead;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -27,6 +30,7 @@ public final class IncarnationCheck {
   /** What is being done to register one site's incarnation. */
   private static final class Registration {
     AlertProposer.@Nullable Ticket ticket;
+    AlertProposer.@Nullable Ticket aheadTicket;
     long askedMs = Time.MIN_TIME;
     long pauseMs = Timeouts.ROUND_TRIP_MS / 2;
   }
@@ -71,6 +75,18 @@ public final class IncarnationCheck {
     }
     // A new site has made no promise yet, and need not wait for the log.
     return known == null && !incarnation.followsLoss();
+  }
+
+  /** The log must have this before a loss, which may take every other trace of it. */
+  void onDatedAhead(String site, DatedAhead notice) {
+    Registration own = registrations.computeIfAbsent(site, unused -> new Registration());
+    if (alertLog.catalog().level().allows(FeatureLevel.V15)
+        && !alertLog.datesAhead(site)
+        && (own.aheadTicket == null || own.aheadTicket.isDone())) {
+      CommandBody body =
+          CommandBody.newBuilder().setDatedAhead(notice.toBuilder().setSite(site)).build();
+      own.aheadTicket = proposer.propose(new Command.Envelope(body));
+    }
   }
 
   private void register(Topology.Group site, Incarnation incarnation, Runnable askAll, long nowMs) {

@@ -230,6 +230,10 @@ public final class AlertLogStateMachine {
         .or(() -> ruleOf(alert));
   }
 
+  public Command.Alert asRaised(Command.Alert alert) {
+    return rules.widths().asRaised(alert, catalog().streams());
+  }
+
   /** That of the same version. */
   public Optional<Severity> severityOf(long offset, Command.Alert alert) {
     return ruleSet().history().severityOf(alert, isRestored(offset, alert));
@@ -404,6 +408,14 @@ public final class AlertLogStateMachine {
     return gaps.lostUntilMs(site);
   }
 
+  public boolean datesAhead(String site) {
+    return gaps.datesAhead(site);
+  }
+
+  public long datedUntilMs(String site, long savedUntilMs) {
+    return gaps.datedUntilMs(site, savedUntilMs);
+  }
+
   public long owedFromMs(String site) {
     return gaps.owedFromMs(site);
   }
@@ -418,6 +430,10 @@ public final class AlertLogStateMachine {
 
   public OptionalLong lossFoundMs() {
     return gaps.lossFoundMs();
+  }
+
+  public OptionalLong uncheckedReboot() {
+    return losses.uncheckedReboot();
   }
 
   public Optional<Command.Secret> secret() {

@@ -72,30 +72,36 @@ public record ShardEnvironment(
 
   /**
    * Those of these ends on which the member gives a verdict. Under SETTLE a missing event can make
-   * a match, so no window is judged that began before a site lost its events or was removed. That
-   * site's gap stands for them.
+   * a match, so no window is judged that may hold an event which a site has lost, or which left
+   * with it. That site's gap stands for them.
    */
   public Span judgedBy(LaneRule member, Span ends, EvaluationContext context) {
     Rule rule = member.rule();
-    long lostMs = Time.MIN_TIME;
+    long datedMs = Time.MIN_TIME;
     if (rule.settles()) {
       for (SiteId site : sites.all()) {
-        if (rule.covers(site.name())) {
-          lostMs = Math.max(lostMs, alertLog.lostUntilMs(site.name()));
-        }
+        long lostMs = alertLog.lostUntilMs(site.name());
+        datedMs = Math.max(datedMs, lastLackedMs(rule, site.name(), lostMs, context));
       }
       for (String site : sites.removed()) {
-        if (rule.covers(site)) {
-          // An owner goes by its deployment file before the log has the removal.
-          long removedMs = alertLog.removedMs(site);
-          lostMs = Math.max(lostMs, removedMs == Time.MAX_TIME ? context.nowMs() : removedMs);
-        }
+        // An owner goes by its deployment file before the log has the removal.
+        long removedMs = alertLog.removedMs(site);
+        long lostMs = removedMs == Time.MAX_TIME ? context.nowMs() : removedMs;
+        datedMs = Math.max(datedMs, lastLackedMs(rule, site, lostMs, context));
       }
     }
-    // A rule with FROM NOW lacks nothing that was saved before its instant.
-    long firstMs =
-        lostMs < context.lane().spec().countsFromMs() ? Time.MIN_TIME : lostMs + rule.reachMs();
+    long firstMs = datedMs == Time.MIN_TIME ? Time.MIN_TIME : datedMs + rule.reachMs();
     return ends.within(Math.max(member.fromMs(), firstMs), member.untilMs() - 1);
+  }
+
+  /** The latest date of an event that the rule lacks, if the site lost some up to an instant. */
+  private long lastLackedMs(Rule rule, String site, long lostMs, EvaluationContext context) {
+    // A rule with FROM NOW lacks nothing that was saved before its instant.
+    return lostMs == Time.MIN_TIME
+            || !rule.covers(site)
+            || lostMs < context.lane().spec().countsFromMs()
+        ? Time.MIN_TIME
+        : alertLog.datedUntilMs(site, lostMs);
   }
 
   public boolean isJudgedBy(LaneRule member, long endMs, EvaluationContext context) {

@@ -60,6 +60,8 @@ final class Evidence {
   /** Only of the keys that are asked about, as all would take long to copy for each rule. */
   private final Map<String, List<Saved>> relevantByKey = new ConcurrentHashMap<>();
 
+  private final Map<String, Long> firstAheadMs = new ConcurrentHashMap<>();
+
   Evidence(History history, KeyedEvents keyed, Term term, List<Sighting> log, long endMs) {
     this.term = term;
     this.rule = term.rule();
@@ -140,7 +142,7 @@ final class Evidence {
 
   /**
    * When the window lost an event, if a gap record owns up to that, or {@code Time.MAX_TIME}. Under
-   * SETTLE it is enough that it began before that record, since nobody can tell what it lacks.
+   * SETTLE it is enough that it could hold such an event, since nobody can tell what it lacks.
    */
   long spoiledMs(String key, long windowEndMs) {
     long firstMs = Time.MAX_TIME;
@@ -151,11 +153,17 @@ final class Evidence {
           .filter(gap -> loss.firstEndMs(gap) <= windowEndMs && windowEndMs <= gap.untilMs())
           .anyMatch(
               gap ->
-                  hasLost || rule.settles() && windowEndMs - rule.reachMs() <= gap.raisedAtMs())) {
+                  hasLost || rule.settles() && windowEndMs - rule.reachMs() <= datedUntilMs(gap))) {
         firstMs = Math.min(firstMs, loss.atMs());
       }
     }
     return firstMs;
+  }
+
+  /** The lost events may be dated after their gap only if the site had saved such events. */
+  private long datedUntilMs(Command.Gap gap) {
+    long aheadMs = firstAheadMs.computeIfAbsent(gap.site(), history::firstSavedAheadMs);
+    return gap.raisedAtMs() + (aheadMs <= gap.raisedAtMs() ? Time.EARLIEST_MS : 0);
   }
 
   /** Whether the event's site had gone on without it by then. */

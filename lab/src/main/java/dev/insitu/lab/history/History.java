@@ -124,6 +124,7 @@ public final class History {
   final List<Loss> losses = new ArrayList<>();
   final List<Restore> restores = new ArrayList<>();
   final List<FilterChange> filterChanges = new ArrayList<>();
+  final List<Long> laneRestartsMs = new ArrayList<>();
 
   /** Only a simulation can tell of them. */
   final List<Stall> stalls = new ArrayList<>();
@@ -161,6 +162,11 @@ public final class History {
 
   public synchronized void filterChanged(FilterChange change) {
     filterChanges.add(change);
+  }
+
+  /** All lanes began anew, as a site was admitted after a loss. */
+  public synchronized void lanesRestarted(long atMs) {
+    laneRestartsMs.add(atMs);
   }
 
   /** No version of the rule holds for the windows that end from this time on. */
@@ -248,6 +254,16 @@ public final class History {
     if (loss.isRemoval()) {
       fault(new Fault(Fault.Kind.SITE_DOWN, loss.site(), loss.atMs(), Time.MAX_TIME));
     }
+  }
+
+  /** When the site first saved an event that was dated ahead, or {@code Time.MAX_TIME}. */
+  long firstSavedAheadMs(String site) {
+    return saved.entrySet().stream()
+        .filter(source -> source.getKey().site().equals(site))
+        .flatMap(source -> source.getValue().stream())
+        .filter(it -> it.timeMs() > it.saved().savedAtMs() + Time.CLOCKS_DIFFER_MS)
+        .mapToLong(it -> it.saved().savedAtMs())
+        .reduce(Time.MAX_TIME, Math::min);
   }
 
   boolean isRemoved(String site, long atMs) {

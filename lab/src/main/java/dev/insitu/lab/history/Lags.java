@@ -37,7 +37,8 @@ final class Lags {
 
   /**
    * Whether a throttled site may be left out for this version. Either it was away while the version
-   * or a new filter of it was brought in, or it stalls a rule that was put over an hour ago.
+   * or a new filter of it was brought in, or while its lane began anew, or it stalls a rule that
+   * was put over an hour ago.
    */
   static boolean explainUnheard(History history, Term term, String site, long atMs) {
     return of(history, term).stream()
@@ -46,7 +47,21 @@ final class Lags {
             lag ->
                 isOld(history, term, atMs) && hasStalled(history, term, site, atMs)
                     || Stream.concat(Stream.of(term.fromMs()), filterChangesMs(history, term))
-                        .anyMatch(startMs -> wasMissed(history, lag, startMs, atMs)));
+                        .anyMatch(startMs -> wasMissed(history, lag, startMs, atMs))
+                    || missedNewLanes(history, lag, atMs));
+  }
+
+  /**
+   * When a site is admitted after a loss, every site has to check its events for all rules again.
+   */
+  private static boolean missedNewLanes(History history, Fault lag, long atMs) {
+    return history.laneRestartsMs.stream()
+        .filter(startMs -> startMs <= atMs)
+        .anyMatch(
+            startMs ->
+                history.faults.stream()
+                    .filter(it -> it.fromMs() <= atMs && lag.fromMs() <= it.recoveredMs())
+                    .anyMatch(it -> it.maySilence(lag.site(), startMs, startMs + NOTICE_MS)));
   }
 
   private static boolean isOld(History history, Term term, long atMs) {

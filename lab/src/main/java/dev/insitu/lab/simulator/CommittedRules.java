@@ -46,6 +46,9 @@ final class CommittedRules {
   private final List<History.Preparation> preparations = new ArrayList<>();
   private final List<History.FilterChange> filterChanges = new ArrayList<>();
 
+  /** By incarnation, since only its first registration counts. */
+  private final Map<Message.Incarnation, Long> laneRestartsMs = new LinkedHashMap<>();
+
   CommittedRules(World world, List<Schema> streams) {
     for (Rule rule : world.script.rules()) {
       inForce.put(rule.name(), rule.text());
@@ -107,6 +110,7 @@ final class CommittedRules {
     recordVersions(history, rule -> true);
     preparations.forEach(history::prepared);
     filterChanges.forEach(history::filterChanged);
+    laneRestartsMs.values().forEach(history::lanesRestarted);
   }
 
   private void replay(Command command, AlertLogStateMachine replayed) {
@@ -129,6 +133,9 @@ final class CommittedRules {
     } else if (command instanceof Command.RefuseRule refuse
         && isPreparing(refuse.name(), refuse.version())) {
       endPreparation(refuse.name(), refuse.atMs(), false);
+    } else if (command instanceof Command.Register register
+        && register.incarnation().followsLoss()) {
+      laneRestartsMs.putIfAbsent(register.incarnation(), register.atMs());
     } else if (command instanceof Command.DeleteRule delete) {
       endPreparation(delete.name(), delete.fromMs(), false);
       if (inForce.remove(delete.name()) != null) {

@@ -728,6 +728,19 @@ class CheckerTest {
   }
 
   @Test
+  void aThrottledSiteMayBeNamedIfItWasAwayWhenTheLanesBeganAnew() {
+    throttleNewRule(HOUR_MS);
+    fault(Fault.Kind.SITE_DOWN, "s2", 100_000, 110_000);
+    publish(alert(false, 10_000, 0.81, 200_000, "s2"), 200_000);
+    history.lanesRestarted(50_000);
+    history.lanesRestarted(150_000);
+    assertThat(broken()).containsExactly(Kind.UNHEARD);
+
+    history.lanesRestarted(110_300);
+    assertThat(broken()).isEmpty();
+  }
+
+  @Test
   void onlyItsOwnChangeOfFilterExplainsARulesGap() {
     long laterMs = HOUR_MS + 31_000;
     throttleNewRule(2 * HOUR_MS);

@@ -39,6 +39,15 @@ final class IntactMark {
         && Files.readString(mark, ISO_8859_1).equals(content());
   }
 
+  /** Whether nothing but a reboot has voided it. That may also give its device another number. */
+  boolean predatesBoot() throws IOException {
+    if (!forOneBoot || Files.notExists(origin) || Files.notExists(mark)) {
+      return false;
+    }
+    String found = Files.readString(mark, ISO_8859_1);
+    return found.startsWith(changeTime()) && !found.contains(WriteMark.bootId());
+  }
+
   void write() throws IOException {
     if (!isValid()) {
       LogFolder.sync(Files.writeString(origin, "The change time of this file is in 'intact'.\n"));
@@ -53,7 +62,11 @@ final class IntactMark {
   }
 
   private String content() throws IOException {
-    return Files.getAttribute(origin, "unix:ctime") + (forOneBoot ? volume() : "");
+    return changeTime() + (forOneBoot ? volume() : "");
+  }
+
+  private String changeTime() throws IOException {
+    return Files.getAttribute(origin, "unix:ctime").toString();
   }
 
   private String volume() throws IOException {

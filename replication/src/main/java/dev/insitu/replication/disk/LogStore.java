@@ -50,6 +50,7 @@ public final class LogStore implements AutoCloseable {
   private volatile LogPosition snapshot;
   private final IntactMark intactMark;
   private volatile boolean intact;
+  private final boolean onlyRebooted;
   private volatile LogIdentity identity = LogIdentity.NONE;
   private volatile long term;
   private volatile long durableTerm;
@@ -105,6 +106,7 @@ public final class LogStore implements AutoCloseable {
         intactMark.remove();
       }
       intact = intactMark.isValid();
+      onlyRebooted = intactMark.predatesBoot();
       previousRun = lostEntries || left.term() > term ? 0 : left.trustedRun();
       laterRuns = left.laterRuns() + 1;
       mark = new WriteMark(markFile());
@@ -242,6 +244,11 @@ public final class LogStore implements AutoCloseable {
   /** Whether the files have a valid {@link IntactMark}. */
   public boolean isIntact() {
     return intact;
+  }
+
+  /** Whether they would have had one at the start, but for a reboot. */
+  public boolean wasOnlyRebooted() {
+    return onlyRebooted;
   }
 
   /** Call once all that these files may have lost is either back, or given up by the operator. */

@@ -223,7 +223,8 @@ public final class ElectionMonitor {
         role != Role.NOT_STARTED && gate.admitsSomeCandidate(),
         role == Role.FOLLOWER && mayStand(store.last()),
         store.laterRuns,
-        store.identity());
+        store.identity(),
+        store.wasOnlyRebooted());
   }
 
   public void heardLeader(String leader, long term) {

@@ -21,6 +21,7 @@ import java.util.Arrays;
  * @param stands whether it could be a candidate itself
  * @param laterRuns how many runs have opened its files since {@code previousRun}, this one included
  * @param log the log that its files are of
+ * @param onlyRebooted whether nothing but a reboot kept it from being intact at its start
  */
 public record MemberStatus(
     long term,
@@ -34,8 +35,9 @@ public record MemberStatus(
     boolean votes,
     boolean stands,
     int laterRuns,
-    LogIdentity log) {
-  private static final int BYTES = 6 * Long.BYTES + 5 + Integer.BYTES + LogIdentity.BYTES;
+    LogIdentity log,
+    boolean onlyRebooted) {
+  private static final int BYTES = 6 * Long.BYTES + 6 + Integer.BYTES + LogIdentity.BYTES;
 
   MemberStatus(
       long term,
@@ -60,7 +62,8 @@ public record MemberStatus(
         votes,
         stands,
         1,
-        LogIdentity.NONE);
+        LogIdentity.NONE,
+        false);
   }
 
   /** To the members of this log, a disk with another log is as good as an empty one. */
@@ -76,7 +79,7 @@ public record MemberStatus(
     bytes.putLong(run).putLong(previousRun);
     bytes.put(flag(vouches)).put(flag(intact));
     bytes.put(flag(caughtUp)).put(flag(votes)).put(flag(stands));
-    return log.writeTo(bytes.putInt(laterRuns)).array();
+    return log.writeTo(bytes.putInt(laterRuns)).put(flag(onlyRebooted)).array();
   }
 
   /** Ignores further bytes and takes missing ones for 0, so that fields can be added at the end. */
@@ -94,7 +97,8 @@ public record MemberStatus(
         bytes.get() != 0,
         bytes.get() != 0,
         bytes.getInt(),
-        LogIdentity.readFrom(bytes));
+        LogIdentity.readFrom(bytes),
+        bytes.get() != 0);
   }
 
   private static byte flag(boolean value) {

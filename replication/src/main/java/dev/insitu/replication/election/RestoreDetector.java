@@ -32,6 +32,16 @@ public final class RestoreDetector {
   }
 
   /**
+   * Whether a majority would be intact but for a reboot. Their disks are then either their own, or
+   * snapshots of them, and no voter can tell which.
+   */
+  public synchronized boolean looksLikeReboot(boolean ownOnlyRebooted) {
+    long others =
+        firstOfRun.values().stream().filter(it -> it.intact() || it.onlyRebooted()).count();
+    return others + (ownOnlyRebooted ? 1 : 0) >= majority;
+  }
+
+  /**
    * The index at which the log now ends, if it may once have been longer. Ask when this member may
    * start Raft. If all disks are empty there is no answer, since a new group looks just the same.
    *

@@ -1,8 +1,11 @@
 package dev.insitu.server.alertlog;
 
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.Rebooted;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.replication.mirror.EntryTail;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -15,6 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -41,13 +45,22 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
   private final EntryTail tail;
   private final Listener listener;
   private final LongSupplier nowMs;
+
+  /** The level of the data folder, since the state may have yet to be replayed. */
+  private final Supplier<FeatureLevel> dataLevel;
+
   private final ExecutorService snapshotThread =
       Executors.newSingleThreadExecutor(new DefaultThreadFactory("alert-snapshot", true));
   private final SnapshotPace pace = new SnapshotPace();
   private volatile long generation;
 
   AlertLogReplica(
-      RocksDbStore store, AlertLogStateMachine state, Listener listener, LongSupplier nowMs) {
+      RocksDbStore store,
+      AlertLogStateMachine state,
+      Listener listener,
+      LongSupplier nowMs,
+      Supplier<FeatureLevel> dataLevel) {
+    this.dataLevel = dataLevel;
     this.store = store;
     this.state = state;
     this.listener = listener;
@@ -128,6 +141,21 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
     return Optional.of(
         CommandCodec.encode(
             List.of(new Command.Restored(lastIndex, generation, nowMs.getAsLong()))));
+  }
+
+  /** The {@link RebootCheck} takes it from there. */
+  @Override
+  public Optional<byte[]> rebootEntry(long lastIndex, long generation) {
+    if (!dataLevel.get().allows(FeatureLevel.V15)) {
+      return restoreEntry(lastIndex, generation);
+    }
+    Rebooted.Builder reboot =
+        Rebooted.newBuilder()
+            .setLastIndex(lastIndex)
+            .setGeneration(generation)
+            .setAtMs(nowMs.getAsLong());
+    CommandBody body = CommandBody.newBuilder().setRebooted(reboot).build();
+    return Optional.of(CommandCodec.encode(List.of(new Command.Envelope(body))));
   }
 
   @Override

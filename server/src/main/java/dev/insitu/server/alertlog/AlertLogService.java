@@ -11,12 +11,15 @@ import dev.insitu.coordinator.alerts.Retention;
 import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.host.DataFormat;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.LogNote;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.replication.mirror.MirrorContext;
 import dev.insitu.replication.mirror.MirrorFeed;
@@ -60,6 +63,7 @@ public final class AlertLogService {
       SideThreads.of("alert-search", 2, 64, "too many searches of the alert log are waiting");
   private final Retention retention;
   private final LogWitnesses witnesses;
+  private final RebootCheck reboots;
   private final ReaderWitnesses readers;
   private final CoreThread witnessThread;
   private final ServedOffset ownMark;
@@ -81,7 +85,7 @@ public final class AlertLogService {
     folder = config.data().resolve("alerts");
     store = openStore();
     state = Casework.openLog(config.topology(), store);
-    replica = new AlertLogReplica(store, state, new Changes(), runtime::nowMs);
+    replica = new AlertLogReplica(store, state, new Changes(), runtime::nowMs, this::dataLevel);
     proposer =
         new AlertProposer(
             entry -> runtime.appends().watch(runtime.log().append(entry)),
@@ -92,6 +96,7 @@ public final class AlertLogService {
         Retention.byRunningTime(
             state, proposer, config.retention().age().toMillis(), config.retention().bytes());
     witnesses = new LogWitnesses(state, proposer, runtime.links());
+    reboots = new RebootCheck(state, proposer, runtime.links());
     readers = new ReaderWitnesses(state);
     witnessThread = runtime.newThread("witness");
     ownMark =
@@ -121,6 +126,14 @@ public final class AlertLogService {
       return new RocksDbStore(folder, !votes);
     } catch (IOException failure) {
       throw new UncheckedIOException(failure.getMessage(), failure);
+    }
+  }
+
+  private FeatureLevel dataLevel() {
+    try {
+      return DataFormat.levelOf(runtime.config().data());
+    } catch (IOException failure) {
+      throw new UncheckedIOException(failure);
     }
   }
 
@@ -192,6 +205,12 @@ public final class AlertLogService {
               .map(proposer::propose);
     }
     witnesses.poll(timeIsKnown ? siteMembers : List::of, runtime.nowMs(), runtime.monotonicMs());
+    reboots.poll(witnesses.members(), witnesses.reached(), runtime.nowMs(), runtime.monotonicMs());
+  }
+
+  /** Takes a member's note, on the core thread. */
+  public void receive(String from, LogNote note) {
+    reboots.receive(from, note);
   }
 
   /** Takes a witness's answer, on the core thread. */

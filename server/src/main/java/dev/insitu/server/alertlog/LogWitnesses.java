@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -76,6 +77,15 @@ final class LogWitnesses {
     } else if (monotonicMs - toldMs >= STEP_MS) {
       tellNext(monotonicMs);
     }
+  }
+
+  List<String> members() {
+    return witnesses;
+  }
+
+  /** Those that have answered since they were last sent a mark. */
+  Set<String> reached() {
+    return held.keySet();
   }
 
   void receive(String member, LogMark mark) {

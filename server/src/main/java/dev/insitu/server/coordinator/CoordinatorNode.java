@@ -128,6 +128,8 @@ public final class CoordinatorNode implements Role {
       service.receive(from, shown);
     } else if (message instanceof Message.LogMark mark) {
       logService.receive(from, mark);
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasLogNote()) {
+      logService.receive(from, envelope.body().getLogNote());
     } else if (runtime.clock().isUsable()) {
       coordinator.receive(from, message, runtime.nowMs());
     }

@@ -321,6 +321,11 @@ final class CoordinatorService implements CoordinatorApi {
   }
 
   @Override
+  public Command.Alert asRaised(Command.Alert alert) {
+    return logService.state().asRaised(alert);
+  }
+
+  @Override
   public List<RuleHistory.Recorded> versionsOf(String name, long before, int limit) {
     return logService.state().ruleSet().history().versionsOf(name, before, limit);
   }

@@ -27,6 +27,11 @@ record GuardedReplica(ReplicatedLog.Replica replica, CoreThread core)
   }
 
   @Override
+  public Optional<byte[]> rebootEntry(long lastIndex, long generation) {
+    return call(() -> replica.rebootEntry(lastIndex, generation));
+  }
+
+  @Override
   public void onGeneration(long generation) {
     run(() -> replica.onGeneration(generation));
   }

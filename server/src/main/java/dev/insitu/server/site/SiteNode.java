@@ -22,6 +22,7 @@ import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.rules.Schema;
+import dev.insitu.server.alertlog.KeptNote;
 import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.audit.ForcedVotes;
 import dev.insitu.server.runtime.CoreThread;
@@ -109,6 +110,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   private final NodeRuntime runtime;
   private final WitnessFile witness;
+  private final KeptNote note = new KeptNote();
   private final CoreThread witnessThread;
   private final ScratchPages pages;
   private final ScratchPages listPages;
@@ -337,6 +339,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     } else if (message instanceof Message.Envelope envelope
         && envelope.body().hasListPageQuestion()) {
       sendListPage(from, envelope.body().getListPageQuestion());
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasLogNote()) {
+      if (runtime.topology().coordinators().contains(from)) {
+        note.receive(envelope.body().getLogNote())
+            .ifPresent(kept -> runtime.links().send(from, kept));
+      }
     } else if (!(message instanceof Message.KeepMark keep)) {
       site.receive(from, message);
       site.takeSuccessor().ifPresent(this::handOver);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -24,13 +25,15 @@ class AlertLogReplicaTest implements AlertLogReplica.Listener {
     try (RocksDbStore source = new RocksDbStore(folder.resolve("a"), false);
         RocksDbStore target = new RocksDbStore(folder.resolve("b"), false)) {
       AlertLogReplica saving =
-          new AlertLogReplica(source, Casework.openLog(TOPOLOGY, source), this, () -> 0);
+          new AlertLogReplica(
+              source, Casework.openLog(TOPOLOGY, source), this, () -> 0, () -> FeatureLevel.NEWEST);
       saving.apply(4, posted(1));
       saving.tail().append(7, posted(2));
       assertThat(saving.saveSnapshot(snapshot).join()).isEqualTo(7);
 
       AlertLogStateMachine state = Casework.openLog(TOPOLOGY, target);
-      new AlertLogReplica(target, state, this, () -> 0).loadSnapshot(7, snapshot);
+      new AlertLogReplica(target, state, this, () -> 0, () -> FeatureLevel.NEWEST)
+          .loadSnapshot(7, snapshot);
       assertThat(state.appliedIndex()).isEqualTo(7);
       assertThat(state.postedTo("").count()).isEqualTo(2);
     }

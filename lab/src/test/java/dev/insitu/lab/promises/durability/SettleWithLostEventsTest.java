@@ -107,12 +107,37 @@ class SettleWithLostEventsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Nothing tells of an event that was lost unreported.",
-      withExceptions = KnownBug.class)
   void aLostEventThatWasDatedAheadMakesNoMatch() {
+    assertThat(alertsAroundALostEventAhead(false, false)).isEmpty();
+  }
+
+  @Test
+  void norDoesOneThatItsSiteSavedWhileCutOffIfItHadBeenSentSuchEventsBefore() {
+    assertThat(alertsAroundALostEventAhead(true, true)).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No trace of such an event has left its site.",
+      withExceptions = KnownBug.class)
+  void norIfItWasTheFirst() {
+    List<Command.Alert> alerts = alertsAroundALostEventAhead(false, true);
+
+    KnownBug.breaks(() -> assertThat(alerts).isEmpty());
+  }
+
+  /** It also checks that the windows which begin a minute after the loss are judged again. */
+  private static List<Command.Alert> alertsAroundALostEventAhead(
+      boolean hadEarlierOne, boolean isCutOff) {
     Stage stage = new Stage(RULES.formatted("", ABSENCE, 2).replace("1 MINUTE", "5 SECONDS"));
     stage.pass(5_000);
+    if (hadEarlierOne) {
+      stage.save("s2", List.of("+2"), 0, stage.active().nowMs() + 2_000);
+      stage.pass(5_000);
+    }
+    if (isCutOff) {
+      stage.cut("s2");
+    }
     List<SiteMachine> members = stage.world.sites.get("s2");
     int copy = members.get(0).log.length();
     long aheadMs = stage.active().nowMs() + 50_000;
@@ -121,13 +146,20 @@ class SettleWithLostEventsTest {
     members.forEach(Machine::kill);
     members.get(0).log.forceRestore(copy);
     members.forEach(Machine::start);
+    if (isCutOff) {
+      stage.heal("s2");
+    }
     stage.pass(50_000);
     stage.call("s0", 1, 1, aheadMs - 1);
     stage.call("s0", 1, 1, aheadMs + 1);
+    stage.pass(20_000);
+    List<Command.Alert> alerts = stage.alerts();
+    long laterMs = callTwice(stage);
     stage.pass(5_000);
 
     assertThat(stage.gaps()).anyMatch(gap -> gap.site().equals("s2") && gap.untilMs() > aheadMs);
-    KnownBug.breaks(() -> assertThat(stage.alerts()).isEmpty());
+    assertThat(stage.alerts()).anyMatch(alert -> alert.endMs() == laterMs);
+    return alerts;
   }
 
   private static long callAndLose(Stage stage, Loss loss) {

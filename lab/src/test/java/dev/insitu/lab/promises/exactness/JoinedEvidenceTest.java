@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.lab.promises.Stage;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
@@ -13,10 +14,8 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
-import dev.insitu.testing.KnownBug;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The evidence of an alert on several streams keeps the columns that it was saved with. */
 class JoinedEvidenceTest {
@@ -52,17 +51,21 @@ class JoinedEvidenceTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void neitherDoesARowThatWasLoggedInFull() {
     save(0, ANA);
     save(1, ANA, new Value.Text("gold"), new Value.Int(5_000));
     Command.Alert alert = Evidence.padded(stage.alerts().get(0), stage.world.script.rules().get(0));
     List<Schema> later = Script.parse(RULES.formatted(", channel TEXT NULL")).streams();
-    Event shown =
-        new Join(later, List.of("account")).eventOf(later.get(0), alert.evidence().get(0).event());
+    Command put = new Command.PutStream(later.get(0), stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    stage.pass(3_000);
 
-    assertThat(shown.values()).startsWith(ANA);
-    KnownBug.breaks(() -> assertThat(shown.values()).hasSize(1));
+    Command.Alert served = stage.active().coordinator().alertLog().asRaised(alert);
+
+    Join join = new Join(later, List.of("account"));
+    assertThat(join.eventOf(later.get(0), served.evidence().get(0).event()).values())
+        .containsExactly(ANA);
+    assertThat(join.eventOf(later.get(1), served.evidence().get(1).event()).values()).hasSize(3);
   }
 
   private void save(int stream, Value... values) {
