@@ -15,6 +15,8 @@ import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each row of a file or a followed folder is saved once, or is set aside once with its reason. */
 @Timeout(200)
@@ -25,6 +27,16 @@ class SendTest extends SendFixture {
 
     assertThat(site.numbers()).containsExactly(45, 600);
     assertThat(rejected("a.csv")).hasSize(2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {",,x", "noon,,1"})
+  void aMistakeStopsTheCommandWhichSaysWhatItHasSaved(String bad) throws IOException {
+    Run run =
+        site.send(append("a.csv", HEADER + rows(0, 5_001) + bad + "\n" + rows(5_001, 16_000)));
+
+    assertThat(run.err()).contains("line 5003", "5,000 events were saved");
+    assertThat(site.numbers()).isEqualTo(upTo(5_000));
   }
 
   @Test

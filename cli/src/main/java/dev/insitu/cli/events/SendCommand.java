@@ -23,6 +23,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -167,8 +169,24 @@ public final class SendCommand implements Callable<Integer> {
   private void send(EventFile rows, RowIds ids, RowMaker maker, Tally tally, Progress progress)
       throws IOException, InterruptedException {
     maker.checkHeader(rows);
+    ExecutorService sender = Executors.newSingleThreadExecutor();
     Shipment shipment =
-        new Shipment(new FileRoutes(maker, RowMaker.headerOf(rows), tally, output::note));
+        new Shipment(new FileRoutes(maker, RowMaker.headerOf(rows), tally, output::note), sender);
+    try {
+      addAll(rows, ids, maker, shipment, tally, progress);
+      shipment.flush();
+    } catch (RuntimeException mistake) {
+      // The rows above it count, and so does their own mistake.
+      shipment.await();
+      throw mistake;
+    } finally {
+      sender.shutdownNow();
+    }
+  }
+
+  private void addAll(
+      EventFile rows, RowIds ids, RowMaker maker, Shipment shipment, Tally tally, Progress progress)
+      throws IOException, InterruptedException {
     for (long characters = 0; ; characters += rows.written().length() + 1) {
       progress.reach(characters >> 20);
       try {
@@ -187,7 +205,6 @@ public final class SendCommand implements Callable<Integer> {
         tally.onRejected(new Reject(rows.line(), bad.reason(), rows.written()));
       }
     }
-    shipment.flush();
   }
 
   private void noteIfUntimed(Row row, EventFile rows) {

@@ -11,13 +11,14 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Posts one stream's batches to sites. An empty name means whichever is at the given addresses. */
 final class Sites {
   private final Target target;
   private final boolean reachesOnlyOne;
   private final String stream;
-  private final Map<String, Nodes> members = new HashMap<>();
+  private final Map<String, Nodes> members = new ConcurrentHashMap<>();
 
   /** Names each site's last receipt, so that a site which has lost that batch notices. */
   private final Map<Nodes, String> seen = new HashMap<>();

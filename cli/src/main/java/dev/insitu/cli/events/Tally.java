@@ -80,7 +80,7 @@ final class Tally implements Shipment.Listener, Closeable {
   }
 
   @Override
-  public void onRejected(Reject reject) throws IOException {
+  public synchronized void onRejected(Reject reject) throws IOException {
     if (++rejected <= MOST_ROWS_NAMED) {
       notes.accept("%s, line %d: %s".formatted(source, reject.line(), reject.reason()));
     }
