@@ -7,7 +7,6 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.util.ArrayList;
@@ -16,17 +15,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Counts how often each row has come, in bounded memory. The counts fill one hash table after
- * another, and the large ones go to a temporary file. Equal rows have equal times, so a table is
- * only asked about times within its own, and a file in time order never reads that file.
+ * another. The first few are on the heap, and the large ones in a temporary file. Equal rows have
+ * equal times, so a table is only asked about times within its own, and a file in time order never
+ * reads a full one.
  */
 final class EqualRows implements Closeable {
   private static final int SLOT_BYTES = Long.BYTES + Integer.BYTES;
-  private static final int FIRST_SLOTS = 1 << 7;
-  private static final int MOST_SLOTS = 1 << 19;
+  private static final int FIRST_BYTES = SLOT_BYTES << 9;
+  private static final int MOST_HEAP_BYTES = SLOT_BYTES << 15;
+  private static final int LARGE_BYTES = SLOT_BYTES << 19;
   private static final int GROWTH = 8;
 
   private final List<Counts> full = new ArrayList<>();
-  private Counts latest = new Counts(FIRST_SLOTS);
+  private Counts latest = new Counts(ByteBuffer.allocate(FIRST_BYTES));
   private @Nullable FileChannel spilled;
 
   /** Each slot has a fingerprint and its count, or a count of 0. */
@@ -37,9 +38,9 @@ final class EqualRows implements Closeable {
     String leastTime = "";
     String greatestTime = "";
 
-    Counts(int slots) {
-      this.slots = slots;
-      bytes = ByteBuffer.allocate(slots * SLOT_BYTES);
+    Counts(ByteBuffer zeros) {
+      slots = zeros.capacity() / SLOT_BYTES;
+      bytes = zeros;
     }
 
     int of(long fingerprint, String time) {
@@ -77,23 +78,39 @@ final class EqualRows implements Closeable {
     }
     latest.set(fingerprint, time, before + 1);
     if (latest.size > latest.slots / 3 * 2) {
-      if (latest.slots == MOST_SLOTS) {
-        latest.bytes = spill(latest.bytes);
-      }
       full.add(latest);
-      latest = new Counts(Math.min(MOST_SLOTS, latest.slots * GROWTH));
+      int nextBytes = latest.bytes.capacity() * GROWTH;
+      latest =
+          new Counts(nextBytes <= MOST_HEAP_BYTES ? ByteBuffer.allocate(nextBytes) : largeTable());
     }
     return before;
   }
 
-  private ByteBuffer spill(ByteBuffer table) throws IOException {
-    if (spilled == null) {
-      spilled =
+  /** The file's first table is the only one that is written in place, so few pages are held. */
+  private ByteBuffer largeTable() throws IOException {
+    FileChannel file = spilled;
+    ByteBuffer table = latest.bytes;
+    if (file == null) {
+      file =
           FileChannel.open(Files.createTempFile("insitu-rows", ""), READ, WRITE, DELETE_ON_CLOSE);
+      spilled = file;
+      // A full disk must show here, and not as a fault in the mapping.
+      append(ByteBuffer.allocate(LARGE_BYTES), file);
+      return file.map(FileChannel.MapMode.READ_WRITE, 0, LARGE_BYTES);
     }
-    long start = spilled.position();
-    Channels.newOutputStream(spilled).write(table.array());
-    return spilled.map(FileChannel.MapMode.READ_ONLY, start, table.capacity());
+    long start = file.position();
+    append(table.duplicate(), file);
+    latest.bytes = file.map(FileChannel.MapMode.READ_ONLY, start, LARGE_BYTES);
+    for (int offset = 0; offset < LARGE_BYTES; offset += Long.BYTES) {
+      table.putLong(offset, 0);
+    }
+    return table;
+  }
+
+  private static void append(ByteBuffer bytes, FileChannel file) throws IOException {
+    while (bytes.hasRemaining()) {
+      file.write(bytes);
+    }
   }
 
   @Override

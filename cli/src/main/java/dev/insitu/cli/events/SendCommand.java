@@ -8,11 +8,13 @@ import dev.insitu.cli.Rereadable;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.StreamsCommand;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.reference.trace.EventFile;
 import dev.insitu.reference.trace.FileForm;
 import dev.insitu.reference.trace.Lines;
 import dev.insitu.reference.trace.TraceException;
 import dev.insitu.rules.Schema;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -101,10 +103,23 @@ public final class SendCommand implements Callable<Integer> {
       watch(watched, form);
       return 0;
     }
+    warnOfEarlierVersion();
     try (Tally tally =
         new Tally(rejects == null ? null : Files.createDirectories(rejects), output::note)) {
       sendAll(stream(form), form, tally);
       return report(tally);
+    }
+  }
+
+  /** Versions before 0.8.0 logged there what they sent, and gave no ids. */
+  private void warnOfEarlierVersion() {
+    String state =
+        System.getenv().getOrDefault("XDG_STATE_HOME", System.getenv("HOME") + "/.local/state");
+    long changedMs = new File(state, "insitu/sent").lastModified();
+    if (System.currentTimeMillis() - changedMs < Time.KEPT_MS) {
+      output.note(
+          "warning: an earlier version has sent rows from here within the last hour; those that are"
+              + " not counted as repeats now are saved again, if these files have them");
     }
   }
 
