@@ -8,11 +8,13 @@ import dev.insitu.cli.Rereadable;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.StreamsCommand;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.reference.trace.EventFile;
 import dev.insitu.reference.trace.FileForm;
 import dev.insitu.reference.trace.Lines;
 import dev.insitu.reference.trace.TraceException;
 import dev.insitu.rules.Schema;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,6 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -99,10 +103,23 @@ public final class SendCommand implements Callable<Integer> {
       watch(watched, form);
       return 0;
     }
+    warnOfEarlierVersion();
     try (Tally tally =
         new Tally(rejects == null ? null : Files.createDirectories(rejects), output::note)) {
       sendAll(stream(form), form, tally);
       return report(tally);
+    }
+  }
+
+  /** Versions before 0.8.0 logged there what they sent, and gave no ids. */
+  private void warnOfEarlierVersion() {
+    String state =
+        System.getenv().getOrDefault("XDG_STATE_HOME", System.getenv("HOME") + "/.local/state");
+    long changedMs = new File(state, "insitu/sent").lastModified();
+    if (System.currentTimeMillis() - changedMs < Time.KEPT_MS) {
+      output.note(
+          "warning: an earlier version has sent rows from here within the last hour; those that are"
+              + " not counted as repeats now are saved again, if these files have them");
     }
   }
 
@@ -167,8 +184,24 @@ public final class SendCommand implements Callable<Integer> {
   private void send(EventFile rows, RowIds ids, RowMaker maker, Tally tally, Progress progress)
       throws IOException, InterruptedException {
     maker.checkHeader(rows);
+    ExecutorService sender = Executors.newSingleThreadExecutor();
     Shipment shipment =
-        new Shipment(new FileRoutes(maker, RowMaker.headerOf(rows), tally, output::note));
+        new Shipment(new FileRoutes(maker, RowMaker.headerOf(rows), tally, output::note), sender);
+    try {
+      addAll(rows, ids, maker, shipment, tally, progress);
+      shipment.flush();
+    } catch (RuntimeException mistake) {
+      // The rows above it count, and so does their own mistake.
+      shipment.await();
+      throw mistake;
+    } finally {
+      sender.shutdownNow();
+    }
+  }
+
+  private void addAll(
+      EventFile rows, RowIds ids, RowMaker maker, Shipment shipment, Tally tally, Progress progress)
+      throws IOException, InterruptedException {
     for (long characters = 0; ; characters += rows.written().length() + 1) {
       progress.reach(characters >> 20);
       try {
@@ -187,7 +220,6 @@ public final class SendCommand implements Callable<Integer> {
         tally.onRejected(new Reject(rows.line(), bad.reason(), rows.written()));
       }
     }
-    shipment.flush();
   }
 
   private void noteIfUntimed(Row row, EventFile rows) {
