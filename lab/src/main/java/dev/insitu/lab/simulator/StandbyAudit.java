@@ -13,6 +13,7 @@ import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Preview;
 import dev.insitu.protocol.message.Statement;
@@ -77,7 +78,10 @@ public final class StandbyAudit {
   /** Notes a message that a coordinator gets. */
   void onReceived(String from, Message message) {
     if (message instanceof Message.Relay relay) {
-      onReceived(relay.from(), relay.message());
+      // A forged one may name anybody, and is dropped.
+      if (Topology.indexOf(world.topology.sites(), relay.from()) >= 0) {
+        onReceived(relay.from(), relay.message());
+      }
     } else if (message instanceof Message.Reports reports) {
       note(from, reports.statements(), reports.next());
     } else if (message instanceof Message.Restatements restated) {

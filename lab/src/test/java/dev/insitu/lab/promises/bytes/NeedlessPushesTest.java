@@ -76,7 +76,8 @@ class NeedlessPushesTest {
                     .mapToObj(eventAt)
                     .iterator());
     Usage.Part pushed = Usage.sum(outcome.minutes()).kinds.get("Push");
-    return pushed == null ? 0 : pushed.records();
+    // Each crosses its site's line, and then that to the standby team.
+    return pushed == null ? 0 : pushed.records() / 2;
   }
 
   private static Event event(long timeMs, int site, String key, double suspect) {
