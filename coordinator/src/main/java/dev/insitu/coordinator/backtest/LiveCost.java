@@ -7,15 +7,18 @@ package dev.insitu.coordinator.backtest;
  * @param centralBytes the same if all its relevant events were sent
  */
 public record LiveCost(long bytes, long centralBytes) {
-  private static final double CLAIM_BYTES = 5;
-  private static final double EVENT_BYTES = 7;
+  /** What a site sends goes on to the standby team. */
+  private static final int HOPS = 2;
+
+  private static final double CLAIM_BYTES = HOPS * 5;
+  private static final double EVENT_BYTES = HOPS * 7;
   private static final double ALERT_BYTES = 100;
 
   /** It travels alone, and the alert log keeps a copy at each coordinator. */
-  private static final double HEAVY_EVENT_BYTES = 24;
+  private static final double HEAVY_EVENT_BYTES = 17 + EVENT_BYTES;
 
   /** Only some of those are pulled. */
-  private static final double NEAR_EVENT_BYTES = 4;
+  private static final double NEAR_EVENT_BYTES = HOPS * 4;
 
   static LiveCost of(
       double relevantEvents, double claims, double heavyEvents, double nearEvents, double alerts) {

@@ -170,6 +170,8 @@ final class ShardProcessor {
   }
 
   void followOwner(Command.Checkpoint logged) {
+    // A standby writes no checkpoint, but must notice as well that its search has ended.
+    inherited.oweGapIfExpired(progress.absent(), !rescans.scopes().isEmpty());
     ownersCheckpoints.follow(logged);
   }
 

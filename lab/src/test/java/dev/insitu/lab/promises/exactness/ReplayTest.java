@@ -151,9 +151,11 @@ class ReplayTest {
     Usage.Part marks = usage.kinds.get("Mark");
     assertThat((double) marks.records())
         .isLessThan(1.05 * examples().rules().size() * 2 * usage.events);
-    assertThat((double) usage.records - marks.records())
+    // All else crosses the site's line, and then that to the standby team.
+    double hops = 2;
+    assertThat((usage.records - marks.records()) / hops)
         .isBetween(1.0 * usage.events, 1.01 * usage.events);
-    assertThat((usage.recordBytes - marks.bytes()) / estimate.flush()).isBetween(0.9, 1.15);
+    assertThat((usage.recordBytes - marks.bytes()) / hops / estimate.flush()).isBetween(0.9, 1.15);
   }
 
   @Test
