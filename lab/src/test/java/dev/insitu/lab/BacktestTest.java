@@ -222,6 +222,20 @@ class BacktestTest {
   }
 
   @Test
+  void itWarnsOfEqualTimesThatMayHaveDecidedAPattern() {
+    BacktestedSites sites = crowd(0);
+    sites.save(CALLS, List.of(call("s0", "tied", 1), call("s1", "tied", 2)));
+    String rule =
+        "CREATE RULE twice ON calls PARTITION BY caller WITHIN 1 MINUTE PATTERN (a b)"
+            + " DEFINE a AS duration = 1, b AS duration = 2";
+
+    BacktestReport.Counts counts = sites.backtest(rule, SINCE_MS, START_MS).report().counts();
+
+    assertThat(counts.alerts()).isZero();
+    assertThat(counts.warnings()).singleElement().asString().contains("equal times", "key tied");
+  }
+
+  @Test
   void aSiteThatDoesNotAnswerIsNamedInTheReportAndInEachAlert() {
     BacktestedSites sites = crowd(100);
     sites.save(CALLS, List.of(call("s0", "heavy", 5_000)));
