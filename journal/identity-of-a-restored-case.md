@@ -26,3 +26,4 @@ We rejected sending every later part of a joined case to its host. The host may 
 `RestoredHistoriesTest` now also checks that no id stops working, and that every case of a backup stands alone or is a part of another.
 Of 12,000 further histories, two still changed something in a repeat. In one, an open case had got a later status from a case that it took in, and with that took alerts from a verdict. Now only the backup's own status counts for its claim.
 In the other, the parts of a case each set an assignee whose edit lay in another case. Now only its own history does.
+A run of 30,000 then had six more, of three kinds: an alert that went from one open case to another and back, one that came under a later verdict which had never seen it, and a wrong date of reopening. With those mended, the same 30,000 pass.
