@@ -90,6 +90,7 @@ function summary(status) {
     result.unheard.length > 0 && `This leaves out ${some(result.unheard)}, which could not be reached.`,
     "kept_from" in result && `Events from before ${dateTime(result.kept_from)} have expired, and are missing from the windows that reach back to them.`,
     result.skipped > 0 && `${count(result.skipped, "key")} had too many events to be judged, and may have alerts too: ${some(result.skipped_keys)}.`,
+    ...(result.warnings ?? []),
   ].filter(Boolean);
   return [
     html("p", { class: "headline" }, `${sampled ? "About " : ""}${count(result.alerts, "alert")} for ${count(result.keys, "key")}`),

@@ -19,6 +19,7 @@ import dev.insitu.site.log.BatchCodec;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongSupplier;
@@ -258,9 +259,11 @@ class SettleTest {
     stage.pass(20_000);
 
     assertOneAlertOnTime(stage, startMs + 10_000, startMs + 11_000);
-    assertThat(stage.alerts().get(0).evidence())
-        .singleElement()
-        .extracting(it -> it.event().value(1))
+    Command.Alert alert = stage.alerts().get(0);
+    List<String> steps = Objects.requireNonNull(alert.summary()).steps();
+    assertThat(alert.evidence()).hasSameSizeAs(steps).hasSize(2);
+    assertThat(steps).filteredOn(step -> step.matches("NOT .* \\(same time\\)")).hasSize(1);
+    assertThat(alert.evidence().get(steps.get(0).startsWith("NOT") ? 1 : 0).event().value(1))
         .isEqualTo(new Value.Chance(0.01));
   }
 
