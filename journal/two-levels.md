@@ -54,3 +54,16 @@ Eight golden files of link formats went too. Format 22 codes exactly as 21 does,
 
 - That the deletion would be of thousands of lines. Most of what old levels cost is in applying them.
 - That the tests of a shard ran at the newest level. `PreparingMemberTest` has a log that was never founded, which counts as level 8, so it had only ever seen wrapped marks.
+
+## The rolling upgrade under load
+
+`tools/test-rolling-upgrade` ran once in each form, with its 12 nodes and the bench on 3 cores of a busy machine. **All three runs failed**, on lateness alone. Each had about 205,000 events and 1,177 alerts, and none lost, doubled or invented one.
+
+| restarts | alerts after 2 s | the slowest |
+| --- | --- | --- |
+| founded by 0.1.0, to 0.7.0 at level 8, then to this build | 5 | 2,706 ms |
+| from 0.7.0 to this build | 3 | 2,506 ms |
+| from 0.7.0 to 0.7.0, as a control | 4 | 2,210 ms |
+
+In the first, the level went from 8 to 14 on all three coordinators within 0.2 s, two of them running 0.7.0, and no alert was late then.
+The control suggests that starting JVMs on so few cores are the cause. One run of each does not prove it, and the test has yet to pass on enough cores.
