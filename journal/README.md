@@ -10,6 +10,10 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Hot keys](hot-keys.md), and [a key that floods](flooding-keys.md).
 - [The stall that was no change of lane](changing-lanes.md).
 
+**Files and connectors**
+- [A file's rows bring ids](ids-of-rows.md), in place of the sender's guesses.
+- [Where a webhook starts, and what a 409 to a repeat means](webhook-start-and-409.md).
+
 **Bytes on the wire**
 - [Teams and the beat](teams-and-takeover.md), [what a standby needed](standbys.md), and [recovery from an empty start](recovery-from-empty.md), which replaced the standbys. [Profiling its takeovers](takeovers-profiled.md) on real machines.
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.

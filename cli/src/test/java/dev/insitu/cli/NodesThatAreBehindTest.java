@@ -49,11 +49,12 @@ class NodesThatAreBehindTest {
     run(
         List.of(
             new Answer(200, "{\"streams\":[{\"text\":\"" + stream + "\"}]}"),
+            new Answer(200, "{\"row_ids\":true}"),
             new Answer(200, "{\"site\":\"s0\",\"count\":1}")),
         "send",
         file);
 
-    assertThat(bodies.get(1).lines()).containsExactly("time,n,kept", ",1,x");
+    assertThat(bodies.get(2)).matches("@id,time,n,kept\n\\p{XDigit}{32},,1,x\n");
   }
 
   @Test
