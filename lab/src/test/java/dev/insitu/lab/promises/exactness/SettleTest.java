@@ -130,7 +130,8 @@ class SettleTest {
     stage.pass(killedAheadMs + 10_000);
 
     assertOneAlertOnTime(stage, endMs, dueMs);
-    assertThat(stage.alerts().get(0).summary().steps()).containsExactly("dear");
+    assertThat(stage.alerts().get(0).summary().steps())
+        .containsExactlyInAnyOrder("dear", "NOT cheap (same time)");
   }
 
   @Test
