@@ -136,9 +136,16 @@ class RunningClusterTest {
     }
     assertThat(cluster.run("standby", "--wait", 60).out()).contains("standby at " + from);
     assertThat(cluster.run("audit", "--kind", "cluster").out()).containsOnlyOnce("hand-over");
-    List<String> metrics = cluster.coordinators().textFromEach("/metrics");
-    assertThat(metrics).filteredOn(it -> it.contains("insitu_coordinator_standby 1")).hasSize(1);
-    assertThat(metrics).filteredOn(it -> it.contains("insitu_detection_share 0.0")).hasSize(2);
+    TestCluster.await(() -> coordinatorsWith("insitu_detection_share 0.0") == 2);
+    assertThat(coordinatorsWith("insitu_detection_share 0.0")).isEqualTo(2);
+    assertThat(coordinatorsWith("insitu_coordinator_standby 1.0")).isEqualTo(1);
+  }
+
+  private static long coordinatorsWith(String sample) throws IOException {
+    return cluster.coordinators().textFromEach("/metrics").stream()
+        .flatMap(String::lines)
+        .filter(sample::equals)
+        .count();
   }
 
   @Test
