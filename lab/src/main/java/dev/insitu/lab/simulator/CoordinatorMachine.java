@@ -105,7 +105,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
     RecordLog records = coordinator.alertLog().records();
     long offset = records.nextOffset();
     List<Runnable> effects = new ArrayList<>();
-    effects.add(() -> proposer.onApplied(entry));
+    effects.add(() -> proposer.onApplied(foundingAt(FeatureLevel.NEWEST, entry)));
     effects.add(() -> world.onEntryApplied.accept(this));
     Runnable tell = () -> effects.forEach(Runnable::run);
     Processor processor = storagePayer();
@@ -205,11 +205,16 @@ public final class CoordinatorMachine extends Machine implements Workers {
         entry ->
             losesEntries
                 ? CompletableFuture.failedFuture(new IllegalStateException("the entry was lost"))
-                : log.append(
-                    this, world.level == FeatureLevel.NEWEST ? entry : foundingLower(entry)));
+                : log.append(this, foundingAt(world.level, entry)));
   }
 
-  private byte[] foundingLower(byte[] entry) {
+  /**
+   * A world of an older level gets its votes changed, and a proposer knows its own by the bytes.
+   */
+  private byte[] foundingAt(FeatureLevel level, byte[] entry) {
+    if (world.level == FeatureLevel.NEWEST) {
+      return entry;
+    }
     return CommandCodec.encode(
         CommandCodec.decode(entry).stream()
             .map(
@@ -222,7 +227,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
                             it.streams(),
                             it.rules(),
                             it.atMs(),
-                            world.level)
+                            level)
                         : command)
             .toList());
   }
