@@ -20,6 +20,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Statement;
 import java.util.List;
 import java.util.Map;
@@ -372,6 +373,35 @@ class StandbyCopyTest {
             List.of(statement),
             new Sieve.Source(
                 stream.cursor, stream.cursor, Shards.ALL, stream.closedBeat, ShardBatch.Kind.NEWS));
+  }
+
+  /** It lacks the last call, and so takes that call's pending window for one that is over. */
+  @Test
+  void aStandbyThatIsBehindAndLosesItsRoleRemovesNoPendingWindow() {
+    begin(Stage.RULES.replace("0.6;", "0.6 QUIET 1 MILLISECOND;"), 1, world -> {});
+    stage.call("s0", 1, 0.9);
+    stage.pass(2_000);
+    stage.cut("s0");
+    stage.pass(3_000);
+    stage.call("s1", 1, 0.9);
+    stage.pass(3_000);
+    stage.world.fabric.lose((to, message) -> message instanceof Message.Fed);
+    stage.call("s1", 1, 0.9);
+    stage.pass(3_000);
+    stage.cut("s2");
+    stage.pass(4_000);
+    stage.heal("s2");
+    stage.pass(8_000);
+    List<PendingWindow> listed = stage.pending(stage.active(), 10);
+    assertThat(listed).hasSize(2);
+
+    CoordinatorMachine standby = standby().get(0);
+    standby.pause();
+    stage.pass(4_000);
+    standby.resume();
+    stage.pass(1_000);
+
+    assertThat(stage.pending(stage.active(), 10)).isEqualTo(listed);
   }
 
   @Test
