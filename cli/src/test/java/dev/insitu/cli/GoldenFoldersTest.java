@@ -29,6 +29,9 @@ class GoldenFoldersTest {
       FeatureLevel reached = level.max(FeatureLevel.LOWEST);
       cluster.startAll();
       givesTheSameAnswers(cluster);
+      if (level.allows(FeatureLevel.V15)) {
+        knowsItsIds(cluster);
+      }
       finishesWhatWasUnderWay(cluster);
       Caller.await(() -> cluster.formats().equals(Set.of(reached.number())));
       assertThat(cluster.formats()).containsExactly(reached.number());
@@ -122,6 +125,27 @@ class GoldenFoldersTest {
             .caller("s0b")
             .save("text/csv", "caller,duration,premium\n+whole,60,0.9\n", "+whole");
     assertThat(Caller.JSON.readTree(receipt)).isEqualTo(cluster.read("receipt.json").get(0));
+  }
+
+  private static void knowsItsIds(GoldenCluster cluster) throws Exception {
+    assertThat(saveRecords(cluster, "skips", "id,n\na,1\na,1\na,2\n"))
+        .isEqualTo(cluster.read("skips.json").get(0));
+    String again = "@id,id,n\n000102030405060708090a0b0c0d0e0f,brought,1\n,a,1\n";
+    assertThat(saveRecords(cluster, "again", again).get("repeats").asInt()).isEqualTo(2);
+  }
+
+  private static JsonNode saveRecords(GoldenCluster cluster, String key, String csv)
+      throws Exception {
+    return Caller.JSON.readTree(
+        cluster
+            .caller("s0b")
+            .call(
+                "/v1/streams/records/events?rejects=skip",
+                request ->
+                    request
+                        .header("Content-Type", "text/csv")
+                        .header("Idempotency-Key", key)
+                        .POST(BodyPublishers.ofString(csv))));
   }
 
   /** Below level 12, a case's tag had only its version. */
