@@ -127,7 +127,7 @@ final class EventBuilder {
     if (id != null) {
       throw bad(ID, "is given twice");
     }
-    id = RowId.parse(text);
+    id = text.isEmpty() ? null : RowId.parse(text);
   }
 
   RowReader row() {

@@ -6,6 +6,7 @@ import dev.insitu.rules.Value;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.stream.Collectors;
 
 /** Compares two events of a stream with UNIQUE, for sites and for the readers of traces. */
@@ -38,23 +39,28 @@ public final class Records {
     return Optional.empty();
   }
 
-  /** The fields of a JSON object have no order. */
   private static boolean areSame(Value one, Value other) {
     return one.equals(other)
-        || (one instanceof Value.Choice first
-            && other instanceof Value.Choice second
-            && Set.copyOf(first.outcomes()).equals(Set.copyOf(second.outcomes())));
+        || ((one instanceof Value.Choice || other instanceof Value.Choice)
+            && outcomesOf(one).equals(outcomesOf(other)));
+  }
+
+  /** Neither their order nor one that is impossible makes another value. */
+  private static Set<Value.Outcome> outcomesOf(Value value) {
+    return value instanceof Value.Choice choice
+        ? choice.outcomes().stream().filter(it -> it.probability() > 0).collect(Collectors.toSet())
+        : Set.of(new Value.Outcome(value, 1));
   }
 
   /** Why an event is refused whose id belongs to another, which lies at the place named. */
   public static String conflict(
       List<String> unique, Schema stream, Event event, String place, String column) {
-    String id =
-        unique.stream()
-            .map(stream::indexOf)
-            .map(position -> show(stream.columns().get(position), event.value(position)))
-            .collect(Collectors.joining(", "));
-    return "the id (%s) belongs to %s, which has another %s".formatted(id, place, column);
+    StringJoiner id = new StringJoiner(", ");
+    for (String name : unique) {
+      int position = stream.indexOf(name);
+      id.add(show(stream.columns().get(position), event.value(position)));
+    }
+    return "the id (" + id + ") belongs to " + place + ", which has another " + column;
   }
 
   private static String show(Schema.Column column, Value value) {

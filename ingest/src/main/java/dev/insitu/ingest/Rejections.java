@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
@@ -23,6 +24,8 @@ public record Rejections(int count, ByteString packed) {
 
   /** A reason may list all columns of a wide stream. */
   private static final int LONGEST_REASON = 300;
+
+  private static final int BUFFER_BYTES = 8192;
 
   /**
    * One bad row.
@@ -52,10 +55,13 @@ public record Rejections(int count, ByteString packed) {
       line = row.line();
     }
     ByteString.Output bytes = ByteString.newOutput();
-    try (OutputStream out = new DeflaterOutputStream(bytes)) {
+    Deflater quick = new Deflater(Deflater.BEST_SPEED);
+    try (OutputStream out = new DeflaterOutputStream(bytes, quick, BUFFER_BYTES)) {
       out.write(plain.toByteArray());
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
+    } finally {
+      quick.end();
     }
     return new Rejections(count + more.size(), bytes.toByteString());
   }

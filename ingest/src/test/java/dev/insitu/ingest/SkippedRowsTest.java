@@ -102,6 +102,14 @@ class SkippedRowsTest {
   }
 
   @Test
+  void anEmptyIdIsNone() {
+    RowNotes.Builder notes = new RowNotes.Builder(STRICT);
+    BatchFormat.NDJSON.decode(body(BatchFormat.NDJSON, "{\"n\":1,\"@id\":\"\"}"), STRICT, notes);
+
+    assertThat(notes.build().marks().hasIds()).isFalse();
+  }
+
+  @Test
   void aBadHeaderStillRefusesTheBatch() {
     assertThatThrownBy(() -> BatchFormat.CSV.decode("n,u\n1,2\n".getBytes(ISO_8859_1), SKIPPING))
         .hasMessageStartingWith("line 1: unknown column 'u'");

@@ -135,6 +135,21 @@ class SavedIdsTest {
   }
 
   @Test
+  void anUncertainValueIsTheSameHoweverItIsWritten() {
+    site =
+        new SiteOfThree("CREATE STREAM s (id TEXT, n UNCERTAIN INT) UNIQUE (id)", IdLimits.USUAL);
+    site.save(rows("T,a,6", choice("b", "'6':0.5,'7':0.5")));
+
+    assertThat(outcome(site.save(rows(choice("a", "'6':1,'9':0"), choice("b", "'7':0.5,'6':0.5")))))
+        .isEqualTo("0 + 2 []");
+    assertThat(outcome(site.save(rows("T,b,6")))).endsWith("another n");
+  }
+
+  private static String choice(String id, String outcomes) {
+    return "T," + id + ",\"{" + outcomes.replace("'", "\"\"") + "}\"";
+  }
+
+  @Test
   void aBatchThatLacksAColumnOfUniqueMustBeReadAgain() {
     site = new SiteOfThree(PLAIN, IdLimits.USUAL);
     byte[] narrow = site.batch(rows("T,a,1"), null, 0, false);
@@ -156,6 +171,8 @@ class SavedIdsTest {
             member -> assertThat(site.save(member, site.batch(csv, 7L, 0, true))).isEqualTo(first));
     assertThat(site.save(1, site.batch(rows("T,c,1"), 7L, 0, true)))
         .isInstanceOf(Receipt.KeyReused.class);
+    site.catchUp(1);
+    assertThat(site.members[1].savedEvents()).isZero();
     site.pass(30 * MINUTE_MS);
     assertThat(site.members[0].trimIndex()).isGreaterThan(100);
   }
