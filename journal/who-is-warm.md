@@ -30,6 +30,10 @@ After a promotion the lead names the team that holds most. One death then costs 
 The second model had an error as first written, and so had the code. A cold owner finishes its load and gives a copy, and the copy overtakes its heartbeat. The standby is then whole and believes that the active team is not, so the work moves for nothing.
 A standby now counts a shard only once the active team has said that it holds it. The models leave out one-way links, restarts of a lost location and the members within a team. `PromotionTest` and the ordeal have those.
 
+## What the ordeal found
+With faults of the standby and `--apart`, 101 seeds broke no promise. Of 47 with overlapping faults, most of them with tiny limits, lost proposals or losses, eight had late alerts and one named a healthy site.
+In that one (10990000000003), the site returned while the standby was in mid-copy. The standby had shards but no allowances yet, took that for rules which the site had never opened, and still left it out for one of them after its promotion.
+
 ## Wrong guesses
 - **Behind the present.** We first measured a standby's lag by the clock. But a slow site or an overloaded active team holds both teams up, so the standby would have counted as cold just when it is needed. It is now measured against what the active team says it has read.
 - **A standby's shards in the metrics.** They made `insitu_detection_share` add up to 2, and the alarm for stopped detection would have stayed silent with the active team dead.

@@ -432,8 +432,9 @@ public final class ShardDispatcher {
    * left out for each of them until it has caught up with that one.
    *
    * @param lastBeat the last that it is known to have reported before it left, if any is
+   * @param isOwner false for a standby too, which has the allowances only once a copy has ended
    */
-  void onReturned(SiteId site, long lastBeat, long nowMs) {
+  void onReturned(SiteId site, long lastBeat, boolean isOwner, long nowMs) {
     long leftBeat =
         Math.min(lastBeat, topology.beatOf(sites.of(site).changedMs))
             - topology.beatOf(Timeouts.ALERT_DEADLINE_MS);
@@ -445,7 +446,7 @@ public final class ShardDispatcher {
                     site,
                     topology.beatOf(nowMs),
                     fromMs -> topology.beatOf(fromMs) > leftBeat,
-                    owned != Shards.NONE));
+                    isOwner));
   }
 
   /** It lasts until the site has caught up with the rule. */

@@ -19,7 +19,11 @@ class StandbyOrdealTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {Ordeal.FIRST_SETTLE_SEED + 3, Ordeal.FIRST_MIXED_SEED + 2})
+  @ValueSource(longs = {
+        Ordeal.FIRST_SETTLE_SEED + 3,
+        Ordeal.FIRST_MIXED_SEED + 2,
+        Ordeal.FIRST_LOST_PROPOSAL_SEED + 3 // A site returns while the standby is in mid-copy.
+      })
   void everyAnswerIsRightWhileTheyOverlapWithAllElse(long seed) {
     assertThat(violations(Ordeal.WITH_STANDBY_FAULTS + seed, false))
         .allMatch(it -> it.kind() == Violation.Kind.LATE);
