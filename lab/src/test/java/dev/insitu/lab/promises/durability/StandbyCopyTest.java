@@ -376,8 +376,9 @@ class StandbyCopyTest {
   }
 
   /** It lacks the last call, and so takes that call's pending window for one that is over. */
-  @Test
-  void aStandbyThatIsBehindAndLosesItsRoleRemovesNoPendingWindow() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandbyThatIsBehindRemovesNoPendingWindow(boolean isPromoted) {
     begin(Stage.RULES.replace("0.6;", "0.6 QUIET 1 MILLISECOND;"), 1, world -> {});
     stage.call("s0", 1, 0.9);
     stage.pass(2_000);
@@ -396,12 +397,22 @@ class StandbyCopyTest {
     assertThat(listed).hasSize(2);
 
     CoordinatorMachine standby = standby().get(0);
-    standby.pause();
-    stage.pass(4_000);
-    standby.resume();
-    stage.pass(1_000);
+    if (isPromoted) {
+      stage.cut("s1");
+      stage.active().kill();
+      stage.pass(5_000);
+    } else {
+      standby.workersStuckUntilMs = stage.world.timeline.nowMs() + 5_500;
+      stage.pass(1_000);
+      standby.pause();
+      stage.pass(4_000);
+      standby.resume();
+      stage.pass(2_000);
+    }
 
-    assertThat(stage.pending(stage.active(), 10)).isEqualTo(listed);
+    assertThat(stage.pending(stage.active(), 10))
+        .map(PendingWindow::cursor)
+        .isEqualTo(listed.stream().map(PendingWindow::cursor).toList());
   }
 
   @Test
