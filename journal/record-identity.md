@@ -35,6 +35,38 @@ An id is in force for exactly an hour. It can be found five minutes longer, for 
 **Receipts.** A batch that skips rows must give its retry the same answer, even if it saved nothing. Such a batch has no event that would hold back the trimming of the log.
 A restarted member would then have forgotten its key, and could save a row that the others answer from memory, such as one that is no longer in the future. So kept receipts hold back trimming too.
 
+## The index
+
+A new id is the usual case, and must be ruled out against all others.
+
+The newest 393,216 ids of a stream are in a hash table in the heap, at 8 bytes a slot. A full table is copied to scratch pages as it is, with no sorting, and is never merged or rewritten. Bloom filters of 16 bits an id spare most reads.
+
+| option | a lookup of a new id | adding it | heap |
+| --- | --- | --- | --- |
+| RocksDB, with Bloom filters and no write-ahead log, at only 10 million ids | 1.6 µs | 5.3 µs, with its compactions | none |
+| a filter for each table, at 23 million | 2.4 µs | 0.21 µs | 47 MB |
+| **about nine filters, each over several tables,** at 23 million | 1.7 µs | 0.24 µs | 52 MB |
+
+These are processor times of single runs on a machine with three times as many busy threads as cores. Commit 8eb837bf has the program and the two losing options.
+Every member adds each id, and does so again at each restart. With RocksDB that would be two minutes for 23 million, and it would take the leader past 10 µs an event.
+With a filter for each table, a lookup grows with the number of ids. With groups the number of filters stays put, and only the reads after a false alarm grow.
+
+We expected a lookup to take a few hundred nanoseconds. Nine filters are nine cache misses, and one new id in about 80 passes a filter and reads each table behind it. How the time divides between those was not measured.
+
+**Rows that come again mostly come in their old order.** So after a repeat of event n, the next row is first held against event n + 1, and the index is not asked.
+With 6 million events held, a repeat in order took 0.7 µs against 5.0 at random for rows' own ids, and 6 against 20 under `UNIQUE`. That includes the gain of reading in order, which was not measured apart.
+
+## What it costs
+
+[Sizing](../docs/sizing.md#ids) has the figures. With 24 million events held, ids take 60 MB of heap. At 102,000 events a second, the leader's core is 68 to 75% busy under `UNIQUE`.
+In its first 40 s, while the compiler shares that core, such a site refused up to 687 of about 3,300 batches. Without ids it refused up to 377, and 202 before this change.
+
+Under `UNIQUE`, the profile is flat. Hashing the column, once to sift and once to apply, is 18% of the parser's and the core's time, and looking ids up 10%. A long text column also slows the lanes, which must skip it.
+The median acknowledgement is longer with ids, probably because 1,000 rows then exceed the 24 kB after which a batch waits for the next poll.
+
+**A stream without ids** writes the same bytes to the log as before. Its batches only carry their lines, and which rows lack a time, as far as their proposer. Three alternating runs at 102,000 events a second gave the leader 3.85, 4.57 and 4.57 µs an event before, and 5.09, 4.67 and 4.21 after.
+The later build ran beside two other clusters, and its worst run waited for the host's processors.
+
 ## How it was checked
 
 `EachIdOnceTest` holds three members that lag and restart against a map, with hashes of 4 to 9 bits in half of its runs. The ordeal's seeds from 3,000,000,000,000 deliver records twice amid all other faults.
