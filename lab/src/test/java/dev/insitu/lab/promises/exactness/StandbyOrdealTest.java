@@ -19,7 +19,8 @@ class StandbyOrdealTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {
+  @ValueSource(
+      longs = {
         Ordeal.FIRST_SETTLE_SEED + 3,
         Ordeal.FIRST_MIXED_SEED + 2,
         Ordeal.FIRST_LOST_PROPOSAL_SEED + 3 // A site returns while the standby is in mid-copy.
