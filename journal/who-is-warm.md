@@ -28,11 +28,17 @@ After a promotion the lead names the team that holds most. One death then costs 
 `tools/promotion.pml` has three teams that read each other late, with four failures: 0.7 million states, and six such parts.
 
 The second model had an error as first written, and so had the code. A cold owner finishes its load and gives a copy, and the copy overtakes its heartbeat. The standby is then whole and believes that the active team is not, so the work moves for nothing.
-A standby now counts a shard only once the active team has said that it holds it. The models leave out one-way links, restarts of a lost location and the members within a team. `PromotionTest` and the ordeal have those.
+A standby now counts a shard only once the active team has said that it holds it. The models leave out one-way links, restarts of a lost location, the wait with naming a standby during a load, and the members within a team. `PromotionTest` and the ordeal have those.
 
 ## What the ordeal found
 With faults of the standby and `--apart`, 101 seeds broke no promise. Of 47 with overlapping faults, most of them with tiny limits, lost proposals or losses, eight had late alerts and one named a healthy site.
 In that one (10990000000003), the site returned while the standby was in mid-copy. The standby had shards but no allowances yet, took that for rules which the site had never opened, and still left it out for one of them after its promotion.
+
+## On real processes
+A local cluster had three teams of one and round trips of 80 ms, on four cores that other work shared. Five coordinators were stopped with SIGTERM and started again while `insitu bench` ran: four that were active and led the log, and the standby.
+Each was gone within 0.54 s, and the next standby was warm within 9 s of the stop. The slowest of 761 alerts took 1,522 ms, and no promise was broken. That is one run.
+
+**Still open:** a member that was paused for over about 0.6 s drops its keys, though the feed could bring it up to date. With teams of one, a second failure within about 5 s of such a pause therefore finds a standby that is still copying.
 
 ## Wrong guesses
 - **Behind the present.** We first measured a standby's lag by the clock. But a slow site or an overloaded active team holds both teams up, so the standby would have counted as cold just when it is needed. It is now measured against what the active team says it has read.
