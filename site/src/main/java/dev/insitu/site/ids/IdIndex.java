@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * journal/record-identity.md has the alternatives.
  */
 final class IdIndex {
-  private static final int GROUPS = 8;
+  private static final int GROUPS = Integer.getInteger("ids.groups", 8);
 
   /** Eight bits in a block of two words let about one absent id in 700 pass. */
   private static final int IDS_PER_BLOCK = 8;

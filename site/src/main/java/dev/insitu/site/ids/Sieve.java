@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  * no row is left out unless its id itself has been found.
  */
 final class Sieve {
+  private static final boolean GUESSES = !Boolean.getBoolean("ids.noGuess");
+
   final BitSet fresh = new BitSet();
   final List<Rejections.Row> rejected = new ArrayList<>();
   int repeats;
@@ -75,7 +77,7 @@ final class Sieve {
   }
 
   private boolean isRepeat() {
-    long guessed = guess;
+    long guessed = GUESSES ? guess : -1;
     guess = -1;
     RowId id = rows.marks().id(row);
     long seq = id == null ? -1 : saved.find(id, 0, guessed);
