@@ -45,6 +45,8 @@ One run of `rig --cores 1 --sites 40 --history 100 --storm ordinary --lose 2=s7 
 | restatements by the sites | none |
 | the slowest of 280 alerts | 1,412 ms, at the takeover. None was late. |
 
+A copy of 10 million phones was not timed here. By these figures it has at least 230 MB of packed keys, which three members take in 5 s at their most, and in about 10 s with round trips of 150 ms.
+
 Pieces of 200,000 simulated phones in a mixed storm, 5.2 MB in all, with zlib on one core:
 
 | method | size | MB a second |
@@ -82,6 +84,13 @@ A standby and its owner are never at the same place in all reports, so their sta
 `StandbyAudit` notes the last report in which it did, and compares once both have applied that.
 
 Its first findings were its own fault: an event that is restated after its stream has gained a column has that column too, empty. And its first form went through all shards every 1.5 s, which made some seeds of the ordeal take minutes. It now takes eight.
+
+We planted five faults, and `StandbyCopyTest` failed for each: statements applied twice, the first report after a mark dropped, no open keys, no waiting windows, and no dropping. `StandbyAudit` was what found the second.
+
+Two real faults were found by other checks:
+
+- A copied shard noticed only at its first checkpoint that it had no windows with `SETTLE` left to search for. A standby writes none, so one that was promoted after an hour and a half logged a needless gap.
+- A standby that lost its role switched its effects on before its shards were dropped. In seed 10900000000307 with `--apart`, one that was far behind removed a pending window whose last event it had not been fed.
 
 ## A backlog on slow processors
 

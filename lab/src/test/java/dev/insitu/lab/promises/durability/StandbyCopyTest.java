@@ -18,6 +18,7 @@ import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
@@ -185,6 +186,29 @@ class StandbyCopyTest {
   }
 
   @Test
+  void aChangeOfRulesCostsNoCopy() {
+    begin(Stage.RULES, 1, world -> {});
+    call("s0", phones(0, 200), 0.9);
+    stage.pass(3_000);
+    copiedShards.clear();
+
+    String later =
+        Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE")).replace("0.6;", "0.7;");
+    Command put = new Command.PutRule(later, stage.active().nowMs());
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(List.of(put)));
+    for (int step = 0; step < 100; step++) {
+      stage.pass(200);
+      assertThat(heldByStandby()).isEqualTo(Shards.ALL);
+    }
+    assertThat(copiedShards).isEmpty();
+    stage.active().kill();
+    call("s1", phones(0, 200), 0.9);
+    stage.pass(2_000);
+
+    assertThat(stage.alerts()).hasSize(200).allMatch(alert -> alert.version() == 2);
+  }
+
+  @Test
   void whatACutOffSiteHasSaidComesAlong() {
     begin(Stage.RULES, 1, world -> {});
     call("s0", phones(0, 50), 0.9);
@@ -209,6 +233,32 @@ class StandbyCopyTest {
 
     assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 50));
     assertThat(restatements).isZero();
+  }
+
+  @Test
+  void aKeyThatWaitsForAPullComesAlongOpen() {
+    begin(Stage.RULES.replace(">= 2", ">= 40"), 1, world -> {});
+    stage.world.fabric.lose(
+        (to, message) ->
+            message instanceof Message.Requests
+                || (message instanceof Message.Relay it
+                    && it.message() instanceof Message.Requests));
+    for (int call = 0; call < 8; call++) {
+      stage.call(SITES.get(call % 3), 5, 1);
+      stage.pass(100);
+    }
+    stage.pass(1_000);
+    CoordinatorMachine standby = standby().get(0);
+    standby.kill();
+    standby.start();
+    awaitWarm();
+    assertThat(stage.alerts()).isEmpty();
+
+    stage.active().kill();
+    stage.world.fabric.lose((to, message) -> false);
+    stage.pass(2_000);
+
+    assertThat(alertedKeys()).containsExactly("+1");
   }
 
   /** The pieces are so small that the copy takes many seconds, during which the phones call on. */
