@@ -35,7 +35,7 @@ With faults of the standby and `--apart`, 101 seeds broke no promise. Of 47 with
 In that one (10990000000003), the site returned while the standby was in mid-copy. The standby had shards but no allowances yet, took that for rules which the site had never opened, and still left it out for one of them after its promotion.
 
 ## On real processes
-A local cluster had three teams of one and round trips of 80 ms, on four cores that other work shared. Five coordinators were stopped with SIGTERM and started again while `insitu bench` ran: four that were active and led the log, and the standby.
+A local cluster had three teams of one and round trips of 80 ms, on four cores that other work shared. Five coordinators were stopped with SIGTERM and started again while `insitu bench` ran: four that were active, of which at least three led the log, and the standby.
 Each was gone within 0.54 s, and the next standby was warm within 9 s of the stop. The slowest of 761 alerts took 1,522 ms, and no promise was broken. That is one run.
 
 **Still open:** a member that was paused for over about 0.6 s drops its keys, though the feed could bring it up to date. With teams of one, a second failure within about 5 s of such a pause therefore finds a standby that is still copying.
