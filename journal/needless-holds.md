@@ -45,8 +45,10 @@ A key's 100 late matches of five calls took 9.0 s, and take 0.9 s. With one, two
 - We tried nothing new for `SlowSiteTest`, `BrokenLinkTest`, `ManyRulesTest` or `RisingAllowanceTest`. The last can't be mended by keeping allowances down during a load, since it demands that one rises.
 
 ## Missing values, and rules on several streams
-In seeds 2000800020068 and 2000900000005, a rule tests that a later column is not `NULL`, and its matches waited for a cut-off site, so that later hits were alerted in their place.
+In seed 2000900000005, a rule tests that a later column is not `NULL`. Its match waited for a cut-off site, so that a later hit was alerted in its place.
 A push took along numbers and short texts that reject it, but no missing value, which is the cheapest of all. Now it does.
 
-In the second seed the event had come as a row of a join, which takes nothing along for other rules. It holds their windows as any event does that came without their columns.
+That did not mend the seed, whose event had come as a row of a join, which takes nothing along for other rules. It holds their windows as any event does that came without their columns.
 The checker allowed that only between rules on the same rows, and now reads a join's row as the event of its stream.
+
+We expected the same cause in seed 2000800020068, and were wrong. There the event had been sent under another key, before the rule was put. That hold remains, and the checker still reports it.

@@ -40,3 +40,17 @@ A seed takes about 14 s of a core. The profile is flat: half is the coordinators
 The wrong answer that 0ac82808 mended had shown only on real clusters. So the seeds from 980,000,000,000 on have scans in parts of 32 to 256 bytes, an outage of all
 coordinators for 30 to 55 s, and then a takeover every 5 to 27 s. **With that fix taken out, 52 such seeds still gave no wrong answer,** so the family does not yet reach that bug.
 It needs thousands of keys, which [`LongLoadTest`](full-size-takeovers.md#the-probe-a-retry-storm-and-wrong-answers) has. Every match got its alert by the end of the calm. We did not measure the progress between takeovers.
+
+## Before 0.8.0
+
+We ran 242 seeds, where we had aimed at 2,000. On a machine that other work kept full, a mixed seed took 20 to 130 s. Six of them simulate hours, and none ran with a hot standby.
+The first 123 ran before the fixes, 30 on a part of them, and 89 on all but the last.
+
+| seeds | what the checker says | what we found |
+| --- | --- | --- |
+| 2000900000034, 044 and 069 | A revision lacks a step, or its last event. | **Mended:** [two bugs, and one of the checker](revision-that-lacks-a-step.md). |
+| 2000900000111 | An alert under `SETTLE` counts too few events. | Not traced. It passes since [lost events that were dated ahead](lost-events-dated-ahead.md) are allowed for. |
+| 2000900000005 | A later hit is alerted in place of an earlier one. | [The checker was wrong](needless-holds.md#missing-values-and-rules-on-several-streams), and a push lacked a value that it could have had. |
+| 2000902000077 | An evaluation has an event twice. | **Mended.** After a power loss the coordinators' clock was 3 s behind, so the gateway noted an earlier beat than the site had reported. The clock caught up, and a late copy of the site's greeting then looked like a site that had gone back in time. So a report was read again. A restatement followed, and no alert was wrong. For 2 s after such a beat, no greeting takes the stream back (`SiteGatewayTest`). |
+| 2000900000091 | A status names a site after its fault. | **Open.** The site had lost disks while the coordinators were down. It is named until the log has admitted it, about a second after their return. |
+| 2000901000007 | Matches have no alert. | It has tiny limits, and its replay was still under way when the run ended. We did not run it for longer. |

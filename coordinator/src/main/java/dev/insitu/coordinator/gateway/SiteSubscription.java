@@ -36,6 +36,9 @@ final class SiteSubscription implements ListSender.Line {
   /** The site is not given up before this, however silent it is. */
   long sparedUntilMs = Time.MIN_TIME;
 
+  /** When the leader last reported on a beat that was ahead, so that an earlier one was noted. */
+  long beatAheadMs = Time.MIN_TIME;
+
   /** Until when the site's line may be taken up by a message for the last gateway. */
   long drainedMs = Time.MIN_TIME;
 
@@ -196,7 +199,8 @@ final class SiteSubscription implements ListSender.Line {
   @Nullable Reports receive(
       String from, String via, Reports reports, long sinceBeatMs, int beatMs, long nowMs) {
     boolean known = from.equals(leader) && via.equals(path);
-    boolean fits = cursor == Subscribe.LATEST || reports.first() == cursor || skips(reports, known);
+    boolean fits =
+        cursor == Subscribe.LATEST || reports.first() == cursor || skips(reports, known, nowMs);
     boolean progress = fits && reports.next() > reports.first();
     boolean confirms =
         reports.greeting() && (!confirmed || via.equals(node) && from.equals(leader))
@@ -360,12 +364,17 @@ final class SiteSubscription implements ListSender.Line {
     requests = new ArrayList<>();
   }
 
-  /** Whether the site no longer has the reports that were wanted, or has gone back in time. */
-  private boolean skips(Reports reports, boolean known) {
+  /**
+   * Whether the site no longer has the reports that were wanted, or has gone back in time. After a
+   * beat that was noted too early, a late copy of an old greeting would look like the latter.
+   */
+  private boolean skips(Reports reports, boolean known, long nowMs) {
     return reports.greeting()
         && (reports.first() > cursor
             ? known || !confirmed || reports.closedBeat() > closedBeat + 1
-            : reports.next() < cursor && reports.closedBeat() > closedBeat);
+            : reports.next() < cursor
+                && reports.closedBeat() > closedBeat
+                && nowMs - beatAheadMs > Timeouts.ALERT_DEADLINE_MS);
   }
 
   private void confirm(String from, String via) {

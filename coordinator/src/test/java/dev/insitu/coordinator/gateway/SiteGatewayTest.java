@@ -42,6 +42,7 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
           Topology.DEFAULT_BEAT_MS);
 
   private final List<Message> sent = new ArrayList<>();
+  private final List<Message> dealt = new ArrayList<>();
 
   @Test
   void afterADeathTheSiteIsGivenUpAtOnce() {
@@ -76,6 +77,25 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
 
     subscription.onRestatements("s0a", "c1", answer(2, 6), 410);
     assertThat(subscription.deadlines.isOverdue(0, 690)).isFalse();
+  }
+
+  /** The late copy has a later beat than the one that the slow clock let the gateway believe. */
+  @Test
+  void aGreetingThatComesLateByASecondPathRepeatsNoReportWhenTheClockCatchesUp() {
+    SiteGateway gateway = newGateway();
+    gateway.follow(view(List.of("c1"), "c1"));
+    SiteId site = new SiteId(0, "s0");
+    Message greeting = new Message.Reports(Shards.ALL, true, 5, 5, 19, 0, 0, true, List.of());
+    Message report = new Message.Reports(Shards.ALL, false, 5, 6, 20, 0, 0, false, List.of());
+
+    gateway.fromSite(site, "s0a", "c1", greeting, 7_000);
+    gateway.fromSite(site, "s0a", "c1", report, 7_020);
+    gateway.fromSite(site, "s0a", "c0", greeting, 10_060);
+    gateway.fromSite(site, "s0a", "c0", report, 10_070);
+
+    assertThat(dealt)
+        .filteredOn(it -> it instanceof Message.Reports taken && taken.next() > taken.first())
+        .hasSize(1);
   }
 
   private SiteSubscription subscribedAtReportSix() {
@@ -195,7 +215,9 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
   }
 
   @Override
-  public void receive(SiteId site, Message share) {}
+  public void receive(SiteId site, Message share) {
+    dealt.add(share);
+  }
 
   @Override
   public void logUnread(SiteId site, Message.Stretch dropped) {}
