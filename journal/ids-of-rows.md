@@ -21,6 +21,9 @@ An id is 128 bits of the SHA-256 of the source, the time as written and the valu
 
 We took the last, as it depends on the file alone. The site never compares a row id's values, because after a new column the same row has one more.
 
+A nested JSON value first went in as raw text, and a tester (a model) doubled a row by passing its file through `jq`. It now has one spelling.
+`""` counts as missing, although a stream tells them apart. Otherwise a program that quotes all cells, or none, would double every row with an empty one.
+
 ## Counting equal rows
 
 That takes a count for each row since the header, and a file may have a hundred million.
@@ -36,6 +39,7 @@ Shuffled rows probe every table, which is quadratic, but slowly: 5 million took 
 
 We first meant to delete its log of lines too. Then a day's file that rotation compresses would be sent again, and all but its last hour set aside as too old.
 So it still passes over the lines that an earlier file had below the same lines. That is no guess, as those rows have the same ids.
+A tester (a model) showed that this also passed over rows that had been set aside, when they were put in the folder again. So the log marks those, and another file tries them again.
 
 ## Upgrades
 

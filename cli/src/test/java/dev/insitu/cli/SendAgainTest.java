@@ -80,6 +80,20 @@ class SendAgainTest extends SendFixture {
   }
 
   @Test
+  void aNestedValueIsKnownInAnyLayout() throws IOException {
+    String row = "{\"time\":" + site.nowMs + ",\"n\":0,\"x\":%s}\n";
+    site.send(append("a", row.formatted("{\"a\": [1, 2], \"b\": \"\\u0063\"}")));
+    site.send(append("b", row.formatted("{\"b\":\"c\",\"a\":[1,2]}")));
+    site.send(
+        append("c", "time,n,x\n" + site.nowMs + ",0,\"{\"\"a\"\":[1,2], \"\"b\"\":\"\"c\"\"}\"\n"));
+    assertThat(site.numbers()).containsExactly(0);
+
+    site.send(append("d", row.formatted("{\"b\":\"c\",\"a\":[2,1]}")));
+    site.send(append("e", row.formatted("\"{no json\"")));
+    assertThat(site.numbers()).containsExactly(0, 0, 0);
+  }
+
+  @Test
   void anOptionThatNamesANewColumnChangesNoRow() throws IOException {
     Path named = append("a.csv", "time,n,where\n%d,0,x\n".formatted(site.nowMs));
     Path bare = append("b.csv", "%d,1,x\n".formatted(site.nowMs));

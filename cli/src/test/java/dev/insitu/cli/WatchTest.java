@@ -66,6 +66,22 @@ class WatchTest extends SendFixture {
     assertSaved(22);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"a.csv", "again.csv"})
+  void rowsThatWereSetAsideAreTriedAgainInAnotherFile(String name) throws Exception {
+    String text =
+        "A title\n" + HEADER + (site.nowMs + 600_000) + ",,1\n" + rows(0, 1) + "5,,9\n,,x\n";
+    export(text);
+    watch(NEVER_SECONDS);
+    assertSaved(1);
+    site.nowMs += 600_000;
+    Files.move(append("b.tmp", text), in.resolve(name), StandardCopyOption.ATOMIC_MOVE);
+
+    assertSaved(2);
+    assertThat(rejects.toFile().list()).containsOnly(".insitu-watch", "a.csv.rejects.ndjson");
+    assertThat(rejected("a.csv")).hasSize(3);
+  }
+
   @Test
   void equalRowsAreCountedAcrossARestart() throws Exception {
     append("a.csv", HEADER + rows(0, 2));

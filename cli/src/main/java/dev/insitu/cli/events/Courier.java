@@ -33,10 +33,6 @@ final class Courier implements AutoCloseable {
    */
   private static final long MOST_DISORDER_MS = 1_000;
 
-  /** By then a site has forgotten the keys, so that it can't be asked. */
-  private static final String IN_DOUBT =
-      "its site did not confirm it within an hour, so it may or may not be saved";
-
   private record Report(String file, long line, long saved, long repeats, long rejected) {
     String toLine() {
       return "%s, to line %d: %,d saved, %,d repeats, %,d set aside"
@@ -69,7 +65,7 @@ final class Courier implements AutoCloseable {
     public void onRejected(Reject reject) {
       rejected.add(
           isInDoubt
-              ? new Reject(reject.line(), reject.reason() + "; " + IN_DOUBT, reject.row())
+              ? new Reject(reject.line(), reject.reason() + "; " + Reject.IN_DOUBT, reject.row())
               : reject);
     }
   }
@@ -157,7 +153,8 @@ final class Courier implements AutoCloseable {
             parcel.rejects(),
             repeats,
             parcel.bookmark(),
-            keyedSites);
+            keyedSites,
+            parcel.retriedLines());
   }
 
   private void finish(Ledger.Outgoing outgoing) throws IOException, InterruptedException {
@@ -222,7 +219,7 @@ final class Courier implements AutoCloseable {
     for (Row row : rows) {
       // A row's id is kept for as long as its time is accepted.
       if (outcome.isInDoubt && (!row.timed() || parcel.isKeyed(row))) {
-        outcome.rejected.add(row.rejected(IN_DOUBT));
+        outcome.rejected.add(row.rejected(Reject.IN_DOUBT));
       } else {
         shipment.add(row);
       }

@@ -131,7 +131,8 @@ final class Ledger implements Closeable {
     return outgoing;
   }
 
-  void finish(Outgoing outgoing, List<Reject> rejected) throws IOException {
+  void finish(Outgoing outgoing, List<Reject> all) throws IOException {
+    List<Reject> rejected = all.stream().filter(outgoing.parcel()::isNew).toList();
     Path aside = rejectsOf(outgoing.parcel());
     if (!rejected.isEmpty() || Disk.sizeOf(aside) > outgoing.rejectsBytes()) {
       String lines = rejected.stream().map(Reject::toLine).collect(Collectors.joining());
@@ -139,6 +140,7 @@ final class Ledger implements Closeable {
       Disk.syncWithFolder(aside);
     }
     Bookmark bookmark = bookmarkAfter(outgoing.parcel());
+    linesOf(bookmark).markSetAside(all.stream().filter(Reject::isSurelyUnsaved).toList(), bookmark);
     Files.deleteIfExists(refusalOf(bookmark.name()));
     replace(folder.resolve(bookmark.id() + BOOKMARK), Output.JSON.writeValueAsBytes(bookmark));
     Bookmark replaced = bookmarks.put(bookmark.id(), bookmark);

@@ -4,13 +4,16 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.LongBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
+import java.util.List;
 
 /**
  * A file with the fingerprint of each line that was read of a followed file, from its header on. It
  * shows how far any other file has the same lines. It is written ahead of its {@link Bookmark},
- * which says how many of its lines count.
+ * which says how many of its lines count. A line that was set aside has its bits inverted.
  */
 final class LineLog {
   private static final int BLOCK_BYTES = 64 << 10;
@@ -40,6 +43,24 @@ final class LineLog {
       }
     }
     return block.get((int) (line - blockStart));
+  }
+
+  /** Marks the rows among a bookmark's lines, so that they are tried again in any other file. */
+  void markSetAside(List<Reject> rejects, Bookmark bookmark) throws IOException {
+    long titleLines = bookmark.place().lines() - bookmark.loggedLines();
+    List<Reject> logged =
+        rejects.stream().filter(it -> it.line() <= bookmark.place().lines()).toList();
+    if (bookmark.body() == null || logged.isEmpty()) {
+      return;
+    }
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      for (Reject reject : logged) {
+        ByteBuffer mark =
+            ByteBuffer.allocate(Long.BYTES).putLong(0, ~fingerprintOfRow(reject.row()));
+        channel.write(mark, (reject.line() - titleLines - 1) * Long.BYTES);
+      }
+      channel.force(false);
+    }
   }
 
   Writer writerAfter(long keptLines) {

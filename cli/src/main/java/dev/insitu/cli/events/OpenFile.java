@@ -10,7 +10,9 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -34,6 +36,7 @@ final class OpenFile implements Closeable {
   private final LineLog.Writer log;
   private final boolean behind;
   private final Optional<String> cutFrom;
+  private final BitSet retried;
   private final RowIds ids;
 
   /** The rows up to this line have left before. They are only counted, for the ids of others. */
@@ -66,6 +69,7 @@ final class OpenFile implements Closeable {
     complete = source.complete();
     behind = point.behind();
     cutFrom = point.cutFrom();
+    retried = point.retried();
     bookmark = point.from();
     bytes = new WrittenBytes(channel, complete);
     rows = source.read(bytes, reading.notes());
@@ -153,13 +157,17 @@ final class OpenFile implements Closeable {
     }
     List<Row> good = new ArrayList<>();
     List<Reject> bad = new ArrayList<>();
+    Set<Long> retriedLines = new HashSet<>();
     Bookmark before = bookmark;
     long characters = 0;
     atEnd = false;
     try {
       for (int count = 0; !atEnd && count < MOST_ROWS && characters < MOST_CHARACTERS; ) {
         atEnd = !readRow(good, bad);
-        if (rows.lines().place().lines() > readLines) {
+        if (!atEnd && isRetried()) {
+          retriedLines.add(rows.line());
+        }
+        if (isWanted()) {
           count++;
           characters += rows.written().length();
         }
@@ -167,9 +175,10 @@ final class OpenFile implements Closeable {
     } catch (TraceException unreadable) {
       damage = unreadable;
     }
-    if (damage != null && rows.lines().place().lines() < readLines) {
-      throw damage;
-    } else if (rows.lines().place().lines() < readLines) {
+    if (rows.lines().place().lines() < readLines && retriedLines.isEmpty()) {
+      if (damage != null) {
+        throw damage;
+      }
       // The file has lost lines since it was compared, or its last row is not whole yet.
       atEnd = true;
       return null;
@@ -189,7 +198,15 @@ final class OpenFile implements Closeable {
     good.sort(Comparator.comparingLong(row -> row.timed() ? row.timeMs() : Long.MIN_VALUE));
     String id = UUID.randomUUID().toString();
     return new Parcel(
-        id, System.currentTimeMillis(), RowMaker.headerOf(rows), good, bad, 0, bookmark, Set.of());
+        id,
+        System.currentTimeMillis(),
+        RowMaker.headerOf(rows),
+        good,
+        bad,
+        0,
+        bookmark,
+        Set.of(),
+        retriedLines);
   }
 
   private boolean readRow(List<Row> good, List<Reject> bad) throws IOException {
@@ -200,11 +217,16 @@ final class OpenFile implements Closeable {
         return false;
       }
       RowIds.Id id = ids.next(rows);
-      row = rows.lines().place().lines() > readLines ? reading.maker().of(rows, id) : null;
+      row = isWanted() ? reading.maker().of(rows, id) : null;
     } catch (TraceException.BadRow refused) {
       mistake = refused.reason();
     }
     if (rows.lines().place().lines() <= readLines) {
+      if (row != null) {
+        good.add(row);
+      } else if (mistake != null && isRetried()) {
+        bad.add(new Reject(rows.line(), mistake, rows.written()));
+      }
       passTakenLines();
       return true;
     } else if (cutFrom.isPresent() && rows.lines().isInLastLine()) {
@@ -226,8 +248,7 @@ final class OpenFile implements Closeable {
     boolean sent = bookmark.tailSent() && written.startsWith(bookmark.tail());
     if (!written.equals(bookmark.tail())) {
       if (sent) {
-        mistake =
-            "its writer paused for longer than --settle, so it was sent as " + bookmark.tail();
+        mistake = Reject.SENT_UNFINISHED + bookmark.tail();
       }
       if (mistake != null) {
         bad.add(new Reject(rows.line(), mistake, written));
@@ -240,6 +261,15 @@ final class OpenFile implements Closeable {
             ? bookmarkAt(bookmark.place(), written, sent, "")
             : bookmarkAt(rows.lines().place(), "", false, "");
     return true;
+  }
+
+  private boolean isWanted() {
+    return rows.lines().place().lines() > readLines || isRetried();
+  }
+
+  private boolean isRetried() {
+    return retried.get(
+        (int) Math.min(Integer.MAX_VALUE, Math.max(0, rows.line() - rows.titleLines())));
   }
 
   private void passTakenLines() {

@@ -4,6 +4,7 @@ import dev.insitu.reference.trace.EventFile;
 import dev.insitu.reference.trace.Lines;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 
 /** How far a file has the same lines as the one that a bookmark was made for. */
@@ -22,6 +23,9 @@ final class Overlap {
 
   /** The lines that are known to be the same, counted from the header. */
   long lines;
+
+  /** Those of them that were set aside, counted from 1. */
+  final BitSet setAside = new BitSet();
 
   Overlap(Bookmark bookmark, LineLog log) {
     this.bookmark = bookmark;
@@ -62,8 +66,14 @@ final class Overlap {
     if (bookmark.body() == null) {
       return;
     }
-    if (log.fingerprintOf(lines) == fingerprint) {
+    long logged = log.fingerprintOf(lines);
+    if (logged == fingerprint) {
       lines++;
+    } else if (logged == ~fingerprint) {
+      lines++;
+      if (lines < Integer.MAX_VALUE) {
+        setAside.set((int) lines);
+      }
     } else {
       kind = Kind.DIFFERENT;
     }

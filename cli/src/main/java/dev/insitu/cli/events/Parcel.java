@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param repeats how many more rows were left out, as their site has them without ids
  * @param bookmark where the file goes on
  * @param keyedSites those that get {@link KeyedBatches}. It is null, for all, before 0.8.0.
+ * @param retriedLines those that were set aside from another file, and so are not again
  */
 record Parcel(
     String id,
@@ -21,7 +22,12 @@ record Parcel(
     List<Reject> rejects,
     int repeats,
     Bookmark bookmark,
-    @Nullable Set<String> keyedSites) {
+    @Nullable Set<String> keyedSites,
+    @Nullable Set<Long> retriedLines) {
+
+  boolean isNew(Reject reject) {
+    return retriedLines == null || !retriedLines.contains(reject.line());
+  }
 
   boolean isKeyed(Row row) {
     return keyedSites == null || keyedSites.contains(row.site());

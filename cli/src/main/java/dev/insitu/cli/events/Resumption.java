@@ -6,6 +6,7 @@ import dev.insitu.reference.trace.Lines;
 import dev.insitu.reference.trace.TraceException;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -32,8 +33,10 @@ final class Resumption {
    * @param loggedLines how many of those its own {@link LineLog} has
    * @param behind whether it ends within the lines of another file, and so has nothing to read
    * @param cutFrom the file within one of whose lines it may end, if that line has no break
+   * @param retried the lines, from the header on, that were set aside from another file
    */
-  record Point(Bookmark from, long loggedLines, boolean behind, Optional<String> cutFrom) {}
+  record Point(
+      Bookmark from, long loggedLines, boolean behind, Optional<String> cutFrom, BitSet retried) {}
 
   private static final Comparator<Overlap> BY_PROGRESS =
       Comparator.<Overlap>comparingLong(it -> it.lines)
@@ -121,6 +124,11 @@ final class Resumption {
       return after(own, own, Optional.empty());
     }
     Optional<Overlap> known = furthest(it -> hasStart(it.bookmark) || own.equals(Optional.of(it)));
+    if (own.isEmpty() && known.isPresent()) {
+      notes.accept(
+          "%s: its first %,d lines were read already, in %s; only those that were set aside are tried again"
+              .formatted(path, known.get().lines, known.get().bookmark.name()));
+    }
     return after(known, own, cutFrom(known));
   }
 
@@ -209,6 +217,9 @@ final class Resumption {
     boolean behind =
         known.isPresent()
             && furthest(it -> it.kind == Kind.SHORTER && hasStart(it.bookmark)).isPresent();
-    return new Point(from, kept.map(Bookmark::loggedLines).orElse(0L), behind, cutFrom);
+    BitSet retried = known.map(it -> it.setAside).orElseGet(BitSet::new);
+    own.filter(it -> isOwn(it.bookmark))
+        .ifPresent(it -> retried.clear(0, (int) Math.min(Integer.MAX_VALUE, it.lines + 1)));
+    return new Point(from, kept.map(Bookmark::loggedLines).orElse(0L), behind, cutFrom, retried);
   }
 }

@@ -229,7 +229,7 @@ public final class EventFile implements Closeable {
         (label, value) -> {
           if (!value.isEmpty()) {
             appendCounted(content, label);
-            appendCounted(content, value);
+            appendCounted(content, NestedValues.plain(value));
           }
         });
     return content.toString();
