@@ -70,4 +70,29 @@ Treating every unheard site so would have cost a snapshot after each promotion, 
 A standby that has had one, with no block of that site in the log since, knows that it lacks nothing.
 
 ## Results
-Still to be measured.
+The trial's command, in turns on 32 idle cores, with seeds 52101 to 52103. The standby had eight cores of its own, and so the sites had 16 where 4f05f160's had 24.
+
+| | 4f05f160 | 793cdc7b |
+| --- | --- | --- |
+| late, of 1,400 | 464, 255, 354 | 4, 1, 6 |
+| not seen before the run ended | 20, 0, 1 | 0, 0, 0 |
+| slowest alert, s | 51, 49, 54 | 2.24, 2.09, 2.57 |
+| first page of the pending list, s | 8.5, 5.5, 11.8 | 0.87, 0.83, 1.45 |
+| refused batches | 58,238, 260, 35,984 | 0, 0, 0 |
+| healthy sites named, in the run or the sample | 0, 0, 0 | 0, 0, 0 |
+| the next standby was warm after, s | | 17, 17, 19 |
+| bytes per 1,000 events, over the run | 4,837, 4,554, 4,637 | 5,673, 5,537, 5,690 |
+| of those, the next standby's copy | | 4,184, 4,177, 4,204 |
+| the same from second 10 to 15, before the kill | 1,144, 1,103, 1,036 | 1,110, 1,361, 1,079 |
+| the feed's payload, over the run | | 239, 236, 237 |
+| busy cores then, of the active team and the standby | 5.7, 4.7, 4.8 | 4.6 and 2.7, 4.8 and 2.7, 4.1 and 2.5 |
+| the rig's sites lagged by at most, s | 8.2, 0.6, 5.7 | 0.3, 0.3, 0.3 |
+
+**The 2 s are still missed, by a few alerts and by up to 0.6 s.** In the first run one of the late alerts came just after the site's cut, long before the kill.
+The run's bytes rose, where the trial's had fallen to a quarter. The trial warmed no further standby, and the copy takes about 200 MB, between two locations and on no site's line.
+
+We did not time each change by itself at this size. The slowest alerts are no better than the trial's good runs, so dropping the burst of blocks was not enough, and what the direct path gains at a promotion is unmeasured.
+
+## What is left
+On a small rig on crowded cores, with 40 sites, we traced one loss of a location that also had the log's leader. The promoted team had caught up with the reports after 300 ms, but its first entry was applied only after 600 ms.
+So the log's election is on the path. A single stall of 150 ms earns that election 200 ms of slack, for which the 2 s have no room.
