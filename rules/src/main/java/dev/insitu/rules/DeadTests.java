@@ -71,7 +71,15 @@ final class DeadTests {
   }
 
   private static Optional<Limit> limitOf(Predicate test) {
-    if (test instanceof Compare it && it.right() instanceof Literal constant) {
+    if (test instanceof Compare it
+        && it.left() instanceof Call difference
+        && difference.function() == ScalarFunction.SUBTRACT
+        && difference.arguments().get(1) instanceof Literal taken
+        && it.right() instanceof Literal) {
+      // Some totals are compared by the sign of such a difference.
+      Operand bound = Expressions.call(ScalarFunction.ADD, it.right(), taken);
+      return limitOf(new Compare(difference.arguments().get(0), it.operator(), bound));
+    } else if (test instanceof Compare it && it.right() instanceof Literal constant) {
       return Optional.of(
           new Limit(
               it.left(), new Compare(SUBJECT, it.operator(), constant), List.of(constant.value())));

@@ -21,6 +21,7 @@ class RuleNotesTest {
           PATTERN (a a) DEFINE a AS fee = 1 OR amount BETWEEN 9 AND 8   | amount is never
           WHERE fee > 1 AND amount >= 19 AND amount < 7 HAVING COUNT(*) > 1 | amount is never
           WHERE 7 > amount AND NOT amount < 19 HAVING COUNT(*) > 1      | amount is never
+          WHERE amount - 2 > 5 AND amount < 7 HAVING COUNT(*) > 1       | amount is never
           WHERE amount > 5 AND amount < 6 HAVING COUNT(*) > 1           | amount is never
           WHERE amount IN (1, 2) AND amount > 2 HAVING COUNT(*) > 1     | amount is never
           WHERE card = 'a' AND card = 'b' HAVING COUNT(*) > 1           | card is never
