@@ -45,7 +45,8 @@ One run of `rig --cores 1 --sites 40 --history 100 --storm ordinary --lose 2=s7 
 | restatements by the sites | none |
 | the slowest of 280 alerts | 1,412 ms, at the takeover. None was late. |
 
-A copy of 10 million phones was not timed here. By these figures it has at least 230 MB of packed keys, which three members take in 5 s at their most, and in about 10 s with round trips of 150 ms.
+With 10 million phones in a storm, on 32 idle cores (`rig --lose 2=s7 --kill 20=active-location --down 100 --seconds 70 --matches 20`, three seeds), the next standby was warm after 17, 17 and 19 s.
+That includes the same 3 s, which have since become 1.6. The deflated keys took about 197 MB. We had guessed 12 bytes a phone from the small run, which had no storm. Round trips of 150 ms were not tried.
 
 Pieces of 200,000 simulated phones in a mixed storm, 5.2 MB in all, with zlib on one core:
 
