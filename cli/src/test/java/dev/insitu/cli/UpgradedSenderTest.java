@@ -45,6 +45,21 @@ class UpgradedSenderTest extends SendFixture {
     assertThat(rejects.toFile().list()).containsExactly(".insitu-watch");
   }
 
+  @Test
+  void aRowThatTheEarlierVersionSetAsideIsSavedWhenItComesAgain() throws Exception {
+    site.nowMs = 1_700_000_000_000L;
+    Files.delete(copyProgress().resolve("outbox"));
+    Files.writeString(
+        rejects.resolve("a.csv.rejects.ndjson"),
+        "{\"line\":4,\"reason\":\"time is in the future\",\"row\":\"%s\"}\n"
+            .formatted(rows(2, 3).strip()));
+    append("again.csv", HEADER + rows(1, 3));
+    watch(NEVER_SECONDS);
+    awaitRound();
+
+    assertThat(site.numbers()).filteredOn(n -> n >= 0).containsExactly(2);
+  }
+
   private Path copyProgress() throws IOException {
     Path progress = Files.createDirectories(rejects).resolve(".insitu-watch");
     Path golden = GOLDEN.resolve("progress");

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.MappingIterator;
 import dev.insitu.cli.Output;
 import dev.insitu.host.Folders;
 import java.io.Closeable;
@@ -14,6 +15,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -76,6 +78,39 @@ final class Ledger implements Closeable {
       }
     }
     removeLeftovers();
+    markOldRejects();
+  }
+
+  /** Versions before 0.8.0 did not mark the rows that a site may take later. */
+  private void markOldRejects() throws IOException {
+    Map<Long, List<Bookmark>> byStart =
+        bookmarks().stream()
+            .filter(it -> it.key() == null)
+            .collect(Collectors.groupingBy(Bookmark::start));
+    for (List<Bookmark> ofOneFile : byStart.values()) {
+      for (Bookmark named : ofOneFile) {
+        List<Reject> early = earlyRejectsOf(named.name());
+        for (Bookmark bookmark : ofOneFile) {
+          linesOf(bookmark).markSetAside(early, bookmark);
+        }
+      }
+    }
+  }
+
+  private List<Reject> earlyRejectsOf(String name) throws IOException {
+    Path file = Reject.fileFor(rejects, name);
+    List<Reject> early = new ArrayList<>();
+    if (Files.exists(file)) {
+      try (MappingIterator<Reject> all =
+          Output.JSON.readerFor(Reject.class).readValues(file.toFile())) {
+        while (all.hasNextValue()) {
+          Optional.of(all.nextValue()).filter(Reject::cameTooEarly).ifPresent(early::add);
+        }
+      } catch (JsonProcessingException edited) {
+        // The file is its user's, and a kill may have cut it short.
+      }
+    }
+    return early;
   }
 
   /** Removes the files whose bookmarks were forgotten, or never entered because of a kill. */

@@ -55,9 +55,12 @@ final class LineLog {
     }
     try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
       for (Reject reject : logged) {
-        ByteBuffer mark =
-            ByteBuffer.allocate(Long.BYTES).putLong(0, ~fingerprintOfRow(reject.row()));
-        channel.write(mark, (reject.line() - titleLines - 1) * Long.BYTES);
+        long line = reject.line() - titleLines - 1;
+        long fingerprint = fingerprintOfRow(reject.row());
+        if (line >= 0 && fingerprintOf(line) == fingerprint) {
+          channel.write(
+              ByteBuffer.allocate(Long.BYTES).putLong(0, ~fingerprint), line * Long.BYTES);
+        }
       }
       channel.force(false);
     }

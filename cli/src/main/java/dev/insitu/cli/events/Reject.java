@@ -12,6 +12,11 @@ record Reject(long line, String reason, String row) {
   static final String SENT_UNFINISHED =
       "its writer paused for longer than --settle, so it was sent as ";
 
+  /** Whether it was ahead of its site's clock, or of its site's columns. */
+  boolean cameTooEarly() {
+    return String.valueOf(reason).matches("(time .*is in the future|its site has not learned).*");
+  }
+
   boolean isSurelyUnsaved() {
     return !reason.endsWith(IN_DOUBT) && !reason.startsWith(SENT_UNFINISHED);
   }
