@@ -88,9 +88,10 @@ Its first findings were its own fault: an event that is restated after its strea
 
 We planted five faults, and `StandbyCopyTest` failed for each: statements applied twice, the first report after a mark dropped, no open keys, no waiting windows, and no dropping. `StandbyAudit` was what found the second.
 
-Two real faults were found by other checks:
+Three real faults were found by other checks:
 
 - A copied shard noticed only at its first checkpoint that it had no windows with `SETTLE` left to search for. A standby writes none, so one that was promoted after an hour and a half logged a needless gap.
+- A flood is freed a minute after its verdicts, if those had to wait. A copy of one whose alert stood already never waited, and kept its 12 MB. Each large key that is copied now counts as a flood.
 - A standby that lost its role switched its effects on before its shards were dropped. In seed 10900000000307 with `--apart`, one that was far behind removed a pending window whose last event it had not been fed.
 
 ## A backlog on slow processors

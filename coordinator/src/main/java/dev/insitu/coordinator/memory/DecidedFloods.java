@@ -19,8 +19,15 @@ public final class DecidedFloods {
 
   /** Call it before each evaluation. It notes the key if it is large and a verdict waits for it. */
   public void watch(OpenKey key, MemoryBudget budget, long nowMs) {
-    if (key.backlog.hasDelays() && budget.isLarge(key.state)) {
-      keys.put(key.state, new Seen(key.state.events().size(), nowMs));
+    if (key.backlog.hasDelays()) {
+      watch(key.state, budget, nowMs);
+    }
+  }
+
+  /** The same for a key that was copied. Its verdicts may have waited only at its last owner. */
+  public void watch(KeyState key, MemoryBudget budget, long nowMs) {
+    if (budget.isLarge(key)) {
+      keys.put(key, new Seen(key.events().size(), nowMs));
     }
   }
 

@@ -4,7 +4,6 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
 import dev.insitu.coordinator.gaps.DeletedRuleGaps;
 import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.memory.DecidedFloods;
 import dev.insitu.coordinator.pending.KeysInProgress;
 import dev.insitu.coordinator.pending.ListedWindows;
 import dev.insitu.coordinator.pending.PendingLister;
@@ -67,7 +66,6 @@ public final class LaneEvaluator {
 
   private final OpenKeys open;
   private final IntPredicate mayWorkOff;
-  private final DecidedFloods floods = new DecidedFloods();
 
   /** All lanes of the shard. A rule that was replaced may have ended in any of them. */
   private final Collection<LaneEvaluator> lanes;
@@ -115,7 +113,7 @@ public final class LaneEvaluator {
   }
 
   void tick() {
-    floods.poll(state, environment.memory());
+    state.floods().poll(state, environment.memory());
     inProgress.tick();
     if (state.unheardEvents().takeLapse()) {
       wakeups.sweep(state.context().nowMs());
@@ -196,7 +194,7 @@ public final class LaneEvaluator {
       return UNITS_PER_WRITING;
     }
 
-    floods.watch(key, environment.memory(), context.nowMs());
+    state.floods().watch(key, environment.memory(), context.nowMs());
     rules.proposals.reopenLost(key);
     audit.begin(key);
     oweGapIfExpired(key, context);

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
+import dev.insitu.coordinator.memory.DecidedFloods;
 import dev.insitu.coordinator.memory.HeapUse;
 import dev.insitu.coordinator.memory.LeftoverEvictor;
 import dev.insitu.coordinator.memory.MemoryBudget;
@@ -56,6 +57,7 @@ public final class LaneState {
   private final DueWindows due = new DueWindows(this);
   private final BusyKeys busyKeys = new BusyKeys();
   private final LeftoverEvictor leftovers;
+  private final DecidedFloods floods;
   private final PullPacer pacer = new PullPacer(this);
 
   private EvaluationContext context;
@@ -101,6 +103,7 @@ public final class LaneState {
     this.open = new OpenKeys(this, store);
     this.lacksAnUnheardSite = lacksAnUnheardSite();
     this.leftovers = new LeftoverEvictor(this, store);
+    this.floods = earlier != null ? earlier.floods : new DecidedFloods();
     if (earlier != null) {
       store.relist(environment.sites());
       parked.takeOver(earlier.parked);
@@ -196,6 +199,10 @@ public final class LaneState {
 
   BusyKeys busyKeys() {
     return busyKeys;
+  }
+
+  DecidedFloods floods() {
+    return floods;
   }
 
   LeftoverEvictor leftovers() {

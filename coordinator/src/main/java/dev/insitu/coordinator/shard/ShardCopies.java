@@ -80,20 +80,22 @@ final class ShardCopies {
     for (CopiedKeys run : DeflatedKeys.read(piece.getKeys())) {
       LaneState lane = lanes.get(run.getLane());
       if (lane != null) {
-        CopiedPage.addTo(lane.store(), run, lane.parked()::adopt, this::keepWithinBudget);
+        CopiedPage.addTo(
+            lane.store(), run, lane.parked()::adopt, key -> keepWithinBudget(lane, key));
         run.getUndecidedList().forEach(ends -> reopen(lane, ends));
       }
     }
   }
 
   /** What fits nowhere is fetched from its sites when it is needed, as the owner would have to. */
-  private void keepWithinBudget(KeyState key) {
+  private void keepWithinBudget(LaneState lane, KeyState key) {
     MemoryBudget memory = environment.memory();
     if ((key.isPaged() || !memory.mayHold(key.heldEvents()))
         && !memory.page(key)
         && !memory.mayHold(key.heldEvents())) {
       key.evictMost();
     }
+    lane.floods().watch(key, memory, lane.context().nowMs());
   }
 
   private static void reopen(LaneState lane, CopiedEnds copied) {
