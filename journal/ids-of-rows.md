@@ -66,6 +66,8 @@ A million rows of five columns, with the sender and a site's three members on th
 
 The sender's processor time is about the same as before, at 7 to 9 s. So the difference lies in the site's work on ids, and the overlap gains little while the cores are full.
 
+In one run each of `benchmarks/watch 30000 30` on those cores, the follower kept up. It took 18.6 µs a row and 187 MB, and 0.7.0 took 16.9 µs and 164 MB.
+
 ## Names that look alike
 
 `imsi` was taken for a slip of `imei`, and refused the file. No distance tells such words from slips, so a slip is now only a warning.
