@@ -93,6 +93,16 @@ The run's bytes rose, where the trial's had fallen to a quarter. The trial warme
 
 We did not time each change by itself at this size. The slowest alerts are no better than the trial's good runs, so dropping the burst of blocks was not enough, and what the direct path gains at a promotion is unmeasured.
 
+## A needless gap that is still open
+With the standby, seed 18 of the ordeal gives two healthy sites a `gap`. Without one it passes. In it three sites are cut off for most of an hour, a fourth comes and goes for 40 minutes, and the owner has had to load.
+A key's ends reach back to the horizon, and they expire while the key waits. The `GapTracker` then charges all its sites, unless it can show that no event lay there. We traced two ways in which it can't:
+
+- A site that returned had told of an event of almost two hours ago. The tracker files such ages by the minute, and looks a whole minute further back for the sites' clocks, so that counted against a key that opened later.
+  Looking only 5 s back removed that gap, and the second then showed. We have not merged it.
+- The key was opened by no report, so it has no beat, and `oldestSince` knows no bound for it.
+
+Both are in the code for absent sites, which is older than the standby. We did not find out whether the standby only shifts the timing, or makes sites absent more often.
+
 ## What is left
 On a small rig on crowded cores, with 40 sites, we traced one loss of a location that also had the log's leader. The promoted team had caught up with the reports after 300 ms, but its first entry was applied only after 600 ms.
 So the log's election is on the path. A single stall of 150 ms earns that election 200 ms of slack, for which the 2 s have no room.
