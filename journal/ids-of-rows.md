@@ -21,6 +21,9 @@ An id is 128 bits of the SHA-256 of the source, the time as written and the valu
 
 We took the last, as it depends on the file alone. The site never compares a row id's values, because after a new column the same row has one more.
 
+A nested JSON value first went in as raw text, and a tester (a model) doubled a row by passing its file through `jq`. It now has one spelling.
+`""` counts as missing, although a stream tells them apart. Otherwise a program that quotes all cells, or none, would double every row with an empty one.
+
 ## Counting equal rows
 
 That takes a count for each row since the header, and a file may have a hundred million.
@@ -36,6 +39,7 @@ Shuffled rows probe every table, which is quadratic, but slowly: 5 million took 
 
 We first meant to delete its log of lines too. Then a day's file that rotation compresses would be sent again, and all but its last hour set aside as too old.
 So it still passes over the lines that an earlier file had below the same lines. That is no guess, as those rows have the same ids.
+A tester (a model) showed that this also passed over rows that had been set aside, when they were put in the folder again. So the log marks those, and another file tries them again.
 
 ## Upgrades
 
@@ -61,6 +65,8 @@ A million rows of five columns, with the sender and a site's three members on th
 | ten rows | 1.5 to 1.7 | 2.1 to 2.2 |
 
 The sender's processor time is about the same as before, at 7 to 9 s. So the difference lies in the site's work on ids, and the overlap gains little while the cores are full.
+
+In one run each of `benchmarks/watch 30000 30` on those cores, the follower kept up. It took 18.6 µs a row and 187 MB, and 0.7.0 took 16.9 µs and 164 MB.
 
 ## Names that look alike
 
