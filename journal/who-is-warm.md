@@ -44,6 +44,6 @@ Each was gone within 0.54 s, and the next standby was warm within 9 s of the sto
 - **Behind the present.** We first measured a standby's lag by the clock. But a slow site or an overloaded active team holds both teams up, so the standby would have counted as cold just when it is needed. It is now measured against what the active team says it has read.
 - **A standby's shards in the metrics.** They made `insitu_detection_share` add up to 2, and the alarm for stopped detection would have stayed silent with the active team dead.
 - **A promotion is never slower than a cold takeover.** A cold owner asks a returning site for its suspects first. A promoted one reads that site's backlog in order, as an owner that never failed does.
-  With processors 100 times too slow, seven matches among 20,000 keys come within 5 s only after the cold takeover. `ListedBacklogTest` keeps that case, and `PendingAfterAPromotionTest` has it with a tenth of the slowdown.
+  With processors 100 times too slow, seven matches among 20,000 keys come within 5 s only after the cold takeover. After a promotion, and with no takeover at all, they take 27 s. That is open, and `ListedBacklogWithAStandbyTest` expects it to fail.
 - **A standby costs a cold load nothing.** It was named at once, and fed all along, though it could copy nothing yet. At that slowdown, 900 held matches were out 0.4 s later than with no standby, and `LateAlertsTest` had two alerts 224 ms late after an outage of all coordinators.
   The lead now names no empty team until it has loaded.

@@ -9,6 +9,7 @@ import dev.insitu.coordinator.shard.Wait;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.lab.simulator.World;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -20,6 +21,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -28,7 +30,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * What clients are told while the coordinators work off the backlog of a site that is back. The
- * takeovers here are cold, and {@link PendingAfterAPromotionTest} has the warm ones.
+ * takeovers here are cold, and {@link ListedBacklogWithAStandbyTest} has the same with a standby.
  */
 class ListedBacklogTest {
   private static final long SMALL_BUDGET_BYTES = 300_000;
@@ -282,7 +284,7 @@ class ListedBacklogTest {
   void aPageOfOneKeyThatHasOneRulesWindowDoesNotLeaveOutAnotherRulesMatch() {
     String busy = Stage.RULES.substring(Stage.RULES.indexOf("CREATE RULE"));
     String plain = busy.replace("busy", "plain").replace("WHERE premium", "WHERE NOT premium");
-    Stage stage = new Stage(Stage.RULES + plain, 1, Plan.CENTRAL, hardware(100), Stage.NO_STANDBY);
+    Stage stage = new Stage(Stage.RULES + plain, 1, Plan.CENTRAL, hardware(100), standby());
     stage.call("s0", 1, 1);
     stage.pass(2_000);
     stage.cut("s0");
@@ -351,7 +353,7 @@ class ListedBacklogTest {
             1,
             Plan.ADAPTIVE,
             hardware(100),
-            Stage.NO_STANDBY.andThen(world -> world.budgetBytes = SMALL_BUDGET_BYTES));
+            standby().andThen(world -> world.budgetBytes = SMALL_BUDGET_BYTES));
     returnAfterATakeover(stage, twice(phones(2_000)));
     stage.pass(9_000);
 
@@ -394,7 +396,7 @@ class ListedBacklogTest {
   @Test
   void keysThatWaitOverAMinuteForTheirLookupsLeaveNoGap() {
     String rules = Stage.RULES.replace("COUNT(*) >= 2", "COUNT(DISTINCT site) >= 3");
-    Stage stage = new Stage(rules, 1, Plan.ADAPTIVE, hardware(500), Stage.NO_STANDBY);
+    Stage stage = new Stage(rules, 1, Plan.ADAPTIVE, hardware(500), standby());
     stage.pass(15_000);
     stage.cut("s0");
     stage.pass(3_000);
@@ -411,13 +413,17 @@ class ListedBacklogTest {
     assertThat(stage.gaps()).isEmpty();
   }
 
-  private static Stage stage(long budgetBytes, int slowdown) {
+  Consumer<World> standby() {
+    return Stage.NO_STANDBY;
+  }
+
+  private Stage stage(long budgetBytes, int slowdown) {
     return new Stage(
         Stage.RULES,
         1,
         Plan.ADAPTIVE,
         hardware(slowdown),
-        Stage.NO_STANDBY.andThen(world -> world.budgetBytes = budgetBytes));
+        standby().andThen(world -> world.budgetBytes = budgetBytes));
   }
 
   private static Hardware hardware(int slowdown) {
