@@ -98,10 +98,11 @@ With the standby, seed 18 of the ordeal gives two healthy sites a `gap`. Without
 A key's ends reach back to the horizon, and they expire while the key waits. The `GapTracker` then charges all its sites, unless it can show that no event lay there. We traced two ways in which it can't:
 
 - A site that returned had told of an event of almost two hours ago. The tracker files such ages by the minute, and looks a whole minute further back for the sites' clocks, so that counted against a key that opened later.
-  Looking only 5 s back removed that gap, and the second then showed. We have not merged it.
-- The key was opened by no report, so it has no beat, and `oldestSince` knows no bound for it.
+  Looking only 5 s back removed that gap, and the next then showed.
+- The key was opened by no report, so it has no beat, and `oldestSince` knows no bound for it. Going by its first known event removed that one too.
 
-Both are in the code for absent sites, which is older than the standby. We did not find out whether the standby only shifts the timing, or makes sites absent more often.
+Both are in the code for absent sites, which is older than the standby. With both changes (78ba1a55) a third gap is left, 0.8 s after a pause of the active coordinator. So it probably comes from the promoted standby,
+whose keys may have waited for lookups that it can't make. We did not trace it. We have not merged the two changes, since a gap that is wrongly left out is worse, and no campaign of the ordeal has run with them.
 
 ## What is left
 On a small rig on crowded cores, with 40 sites, we traced one loss of a location that also had the log's leader. The promoted team had caught up with the reports after 300 ms, but its first entry was applied only after 600 ms.
