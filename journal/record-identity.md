@@ -66,6 +66,7 @@ The median acknowledgement is longer with ids, probably because 1,000 rows then 
 
 **A stream without ids** writes the same bytes to the log as before. Its batches only carry their lines, and which rows lack a time, as far as their proposer. Three alternating runs at 102,000 events a second gave the leader 3.85, 4.57 and 4.57 µs an event before, and 5.09, 4.67 and 4.21 after.
 The later build ran beside two other clusters, and its worst run waited for the host's processors.
+In four pairs of `soak`, run side by side on a busy machine, the parser and the core took 1.87 to 2.89 µs before and 1.81 to 2.89 after. A few percent either way would not show in these.
 
 ## How it was checked
 
