@@ -51,7 +51,7 @@ So one mechanism covers a broken link between locations, a lost share within the
 
 ### A demoted team is ahead
 It has read up to a second more than the standby had. The new gateway subscribes from further back, and the site used to merge those reports into one message, which the demoted team could neither use nor skip.
-Applying the overlap twice might be harmless, but we could not show that for pushes that are taken back. A site already kept the ends of its last 32 messages for each path, and now all its paths share them.
+Applying the overlap twice might be harmless, but we could not show that for pushes that are taken back. A site already kept the ends of its last 32 messages for each path, and now also respects those of the other gateways. At first all paths shared one set. That cut the messages of one gateway's detours smaller too, and in `ManyRulesTest` three rules then lagged at once in place of two.
 
 ### Proposals
 The trial kept the standby's commands, and sent them at a promotion. Now it keeps none. Each ticket ends as lost after a beat or two, and all end at a promotion.

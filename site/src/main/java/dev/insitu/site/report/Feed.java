@@ -11,7 +11,7 @@ import dev.insitu.site.log.SiteState;
 import dev.insitu.site.restate.Restater;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
@@ -29,9 +29,6 @@ final class Feed {
   /** Merged reports share one time, so that time is only so rough. */
   private static final int MOST_MERGED = 64;
 
-  /** About as many messages as may be on their way. */
-  private static final int REMEMBERED_ENDS = 32;
-
   /** A subscriber that has missed the reports of so long a time is owed a backlog. */
   private static final long BACKLOG_MS = 4_000;
 
@@ -48,10 +45,12 @@ final class Feed {
 
   /**
    * Where the latest messages of reports ended. Reports that are asked for again are not merged
-   * across these. The first copies may yet arrive, and a gateway can't use half of a message. All
-   * feeds share them, since a team that was active gets from the next one what it has partly read.
+   * across these. The first copies may yet arrive, and a gateway can't use half of a message.
    */
-  private final NavigableSet<Long> ends;
+  private final TreeSet<Long> ends = new TreeSet<>();
+
+  /** Nor across these, since a team that was active gets from the next what it has partly read. */
+  private final MessageEnds.View atOtherGateways;
 
   private final Previewer previewer;
   private final CreditBalance credit = new CreditBalance();
@@ -88,8 +87,8 @@ final class Feed {
       Consumer<Message> send,
       BooleanSupplier congested,
       LineWindow window,
-      NavigableSet<Long> ends) {
-    this.ends = ends;
+      MessageEnds.View atOtherGateways) {
+    this.atOtherGateways = atOtherGateways;
     this.window = window;
     this.state = state;
     this.epoch = epoch;
@@ -311,7 +310,7 @@ final class Feed {
             && next - first < state.limits().items(MOST_MERGED)
             && bytes < MERGED_BYTES
             && canAfford(credits)
-            && (next == first || !ends.contains(next));
+            && (next == first || !(ends.contains(next) || atOtherGateways.has(next)));
         next++) {
       ReportBuffer.Filed report = state.backlog().get(next);
       if (next > first
@@ -328,7 +327,8 @@ final class Feed {
       answers |= report.answers();
     }
     credit.onSent(next, credits);
-    if (ends.add(next) && ends.size() > REMEMBERED_ENDS) {
+    atOtherGateways.tell(next);
+    if (ends.add(next) && ends.size() > MessageEnds.REMEMBERED) {
       ends.pollFirst();
     }
     return new Message.Reports(

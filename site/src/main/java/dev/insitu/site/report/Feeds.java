@@ -10,9 +10,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,7 +41,7 @@ public final class Feeds {
   private final Network network;
   private final Map<Path, Feed> feeds = new LinkedHashMap<>();
 
-  private final NavigableSet<Long> ends = new TreeSet<>();
+  private final MessageEnds ends = new MessageEnds();
   private boolean announced;
   private long helloBeat;
 
@@ -94,7 +92,7 @@ public final class Feeds {
                       message -> send(path, message),
                       () -> network.isCongested(path.via()),
                       new LineWindow(() -> network.send(path.via(), new Message.Probe())),
-                      ends))
+                      ends.seenBy(path.gateway())))
           .onTry(
               subscription.next(),
               path.isDirect() || action == Message.Subscribe.Action.KEEP,
