@@ -93,16 +93,26 @@ The run's bytes rose, where the trial's had fallen to a quarter. The trial warme
 
 We did not time each change by itself at this size. The slowest alerts are no better than the trial's good runs, so dropping the burst of blocks was not enough, and what the direct path gains at a promotion is unmeasured.
 
-## A needless gap that is still open
-With the standby, seed 18 of the ordeal gives two healthy sites a `gap`. Without one it passes. In it three sites are cut off for most of an hour, a fourth comes and goes for 40 minutes, and the owner has had to load.
+## A needless gap
+With the standby, seed 18 of the ordeal gave two healthy sites a `gap`. Without one it passed. In it three sites are cut off for most of an hour, a fourth comes and goes for 40 minutes, and the owner has had to load.
 A key's ends reach back to the horizon, and they expire while the key waits. The `GapTracker` then charges all its sites, unless it can show that no event lay there. We traced two ways in which it can't:
 
 - A site that returned had told of an event of almost two hours ago. The tracker files such ages by the minute, and looks a whole minute further back for the sites' clocks, so that counted against a key that opened later.
   Looking only 5 s back removed that gap, and the next then showed.
 - The key was opened by no report, so it has no beat, and `oldestSince` knows no bound for it. Going by its first known event removed that one too.
 
-Both are in the code for absent sites, which is older than the standby. With both changes (78ba1a55) a third gap is left, 0.8 s after a pause of the active coordinator. So it probably comes from the promoted standby,
-whose keys may have waited for lookups that it can't make. We did not trace it. We have not merged the two changes, since a gap that is wrongly left out is worse, and no campaign of the ordeal has run with them.
+Both are in the code for absent sites, which is older than the standby. With both changes (78ba1a55) a third gap was left, 0.8 s after a promotion.
+That was the standby's own. While sites lag in the owner's checkpoints it sheds no window, so a key had waited for 107 s for an answer that only the standby wanted. Its old ends expired meanwhile, and the promotion turned that wait into a debt.
+A checkpoint shows that the owner's unnamed keys waited for no heard site at its beat, so the standby now counts their waits only from there (`OwnersCheckpoints`).
+
+| changes | faults overlap | faults apart |
+| --- | --- | --- |
+| none | a gap | a gap |
+| the checkpoint alone | none | a gap |
+| **and looking 5 s back** | none | none |
+| and the key without a beat | none | none |
+
+We left the last change out, since it is not needed here and we could not show that it never hides a true gap.
 
 ## What is left
 On a small rig on crowded cores, with 40 sites, we traced one loss of a location that also had the log's leader. The promoted team had caught up with the reports after 300 ms, but its first entry was applied only after 600 ms.

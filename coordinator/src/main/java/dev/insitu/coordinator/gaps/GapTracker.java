@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
 import dev.insitu.coordinator.ingress.SiteStreams;
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.coordinator.log.AlertProposer;
 import dev.insitu.coordinator.log.Proposer;
@@ -140,8 +141,8 @@ public final class GapTracker {
     if (beat < topology.beatOf(nowMs - Time.LATEST_MS) || beat > topology.beatOf(nowMs)) {
       return Time.MIN_TIME;
     }
-    // A site's clock may be a little ahead of this one.
-    long firstMinute = Math.floorDiv(topology.timeOf(beat), MINUTE_MS) - 1;
+    // A site's clock may be ahead of this one, but a gateway lets it close only the next beat.
+    long firstMinute = Math.floorDiv(topology.timeOf(beat) - Timeouts.PATIENCE_MS, MINUTE_MS);
     long toldMs =
         oldestByMinute.tailMap(firstMinute).values().stream()
             .reduce(Math::min)

@@ -22,25 +22,28 @@ final class OwnersCheckpoints {
   /** All that the marked keys then had was reported, or fell due, before this beat. */
   private long markedBeat = Long.MIN_VALUE;
 
+  private long followedBeat = Long.MIN_VALUE;
+
   OwnersCheckpoints(Collection<LaneState> lanes) {
     this.lanes = lanes;
   }
 
   void follow(Command.Checkpoint logged) {
-    // A checkpoint need not name the keys that wait for a site which lags.
-    long decidedBeat = logged.laggards().values().stream().reduce(logged.beat(), Math::min);
-    // One from before the clock was set back says nothing of what has come since.
-    if (decidedBeat < markedBeat
-        || lanes.stream().anyMatch(lane -> logged.beat() > latestBeat(lane.context()))) {
+    // A checkpoint from before the clock was set back says nothing of what has come since.
+    if (lanes.stream().anyMatch(lane -> logged.beat() > latestBeat(lane.context()))) {
+      return;
+    }
+    if (logged.beat() != followedBeat) {
+      followedBeat = logged.beat();
+      lanes.forEach(lane -> noteSafeFromExpiry(lane, logged));
+    }
+    // It need not name the keys that wait for a site which lags.
+    if (logged.laggards().values().stream().reduce(logged.beat(), Math::min) < markedBeat) {
       return;
     }
     long passedBeat = markedBeat;
     for (LaneState lane : lanes) {
-      Set<String> named =
-          logged.openKeys().stream()
-              .filter(it -> it.lane() == lane.id())
-              .map(Command.Checkpoint.OpenKey::key)
-              .collect(Collectors.toSet());
+      Set<String> named = namedBy(logged, lane);
       for (OpenKey key : lane.open().inProgress().toList()) {
         if (key.isMarked && !named.contains(key.state.key) && !key.backlog.isPaused()) {
           shed(lane, key, passedBeat);
@@ -50,6 +53,26 @@ final class OwnersCheckpoints {
       }
       markedBeat = Math.max(markedBeat, latestBeat(lane.context()) + 1);
     }
+  }
+
+  /**
+   * At that beat the owner's other keys waited for no heard site. So an answer that only this shard
+   * has wanted until then cost no window, and must bring no gap after a promotion.
+   */
+  private static void noteSafeFromExpiry(LaneState lane, Command.Checkpoint logged) {
+    Set<String> named = namedBy(logged, lane);
+    long safeMs = logged.beat() * lane.context().beatMs();
+    lane.open()
+        .inProgress()
+        .filter(key -> !named.contains(key.state.key) && !key.backlog.isPaused())
+        .forEach(key -> key.safeFromExpiryMs = Math.max(key.safeFromExpiryMs, safeMs));
+  }
+
+  private static Set<String> namedBy(Command.Checkpoint logged, LaneState lane) {
+    return logged.openKeys().stream()
+        .filter(it -> it.lane() == lane.id())
+        .map(Command.Checkpoint.OpenKey::key)
+        .collect(Collectors.toSet());
   }
 
   private static void mark(OpenKey key) {
