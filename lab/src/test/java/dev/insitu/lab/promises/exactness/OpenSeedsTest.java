@@ -24,6 +24,16 @@ class OpenSeedsTest {
     KnownBug.breaks(() -> assertThat(found).isEmpty());
   }
 
+  /** It once had a revision that lacked a step, too. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void noNeedlessHoldLetsALaterHitBeAlertedFirst() {
+    List<Violation> found = violationsBesideLateness(2_000_800_020_068L, false);
+
+    assertThat(found).allMatch(it -> it.detail().matches("widened/.* was raised in place of .*"));
+    KnownBug.breaks(() -> assertThat(found).isEmpty());
+  }
+
   private static List<Violation> violationsBesideLateness(long seed, boolean apart) {
     return new Ordeal(seed, apart, null)
         .run().verdict().violations().stream().filter(it -> it.kind() != Kind.LATE).toList();
