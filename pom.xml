@@ -15,6 +15,9 @@
     <module>protocol</module>
     <module>ingest</module>
     <module>site</module>
+    <module>alertlog</module>
+    <module>casework</module>
+    <module>analysis</module>
     <module>coordinator</module>
     <module>host</module>
     <module>transport</module>

@@ -18,6 +18,16 @@
     </dependency>
     <dependency>
       <groupId>dev.insitu</groupId>
+      <artifactId>insitu-casework</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.insitu</groupId>
+      <artifactId>insitu-analysis</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.insitu</groupId>
       <artifactId>insitu-transport</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -8,13 +8,19 @@
     <version>0.8.0</version>
   </parent>
   <artifactId>insitu-coordinator</artifactId>
-  <description>Pulls, verdicts and the state of the alert log</description>
+  <description>The engine: what is known of each key, pulls and verdicts</description>
 
   <dependencies>
     <dependency>
       <groupId>dev.insitu</groupId>
-      <artifactId>insitu-protocol</artifactId>
+      <artifactId>insitu-alertlog</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>dev.insitu</groupId>
+      <artifactId>insitu-casework</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>dev.insitu</groupId>
@@ -23,4 +29,25 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <profiles>
+    <!-- Tests use the alert log's TestLog, which a build of the program does not compile. -->
+    <profile>
+      <id>test-tools</id>
+      <activation>
+        <property>
+          <name>!insitu.build</name>
+        </property>
+      </activation>
+      <dependencies>
+        <dependency>
+          <groupId>dev.insitu</groupId>
+          <artifactId>insitu-alertlog</artifactId>
+          <version>${project.version}</version>
+          <type>test-jar</type>
+          <scope>test</scope>
+        </dependency>
+      </dependencies>
+    </profile>
+  </profiles>
 </project>

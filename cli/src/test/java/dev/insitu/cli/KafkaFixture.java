@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.management.ThreadMXBean;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.Seen;
@@ -13,7 +14,6 @@ import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.KafkaSource;
 import dev.insitu.connectors.Webhook;
-import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.protocol.cluster.FeatureLevel;

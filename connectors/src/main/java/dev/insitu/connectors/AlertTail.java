@@ -1,8 +1,8 @@
 package dev.insitu.connectors;
 
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.api.routes.CoordinatorApi;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.host.config.AlertChoice;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;

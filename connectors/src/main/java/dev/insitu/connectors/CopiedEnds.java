@@ -1,8 +1,8 @@
 package dev.insitu.connectors;
 
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.api.routes.CoordinatorApi;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.protocol.codec.CommandCodec;
 import java.util.ArrayList;
 import java.util.List;

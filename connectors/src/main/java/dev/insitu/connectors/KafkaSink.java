@@ -2,11 +2,11 @@ package dev.insitu.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.api.routes.RecordJson;
 import dev.insitu.api.routes.Seen;
-import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.KafkaSettings;

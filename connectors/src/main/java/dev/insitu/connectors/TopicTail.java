@@ -2,9 +2,9 @@ package dev.insitu.connectors;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.api.routes.CoordinatorApi;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.protocol.message.Command;
 import java.io.IOException;
 import java.util.ArrayList;

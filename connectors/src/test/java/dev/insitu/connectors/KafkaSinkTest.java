@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.api.routes.RecordJson;
-import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;

@@ -2,8 +2,10 @@ package dev.insitu.lab;
 
 import static com.tngtech.archunit.core.domain.JavaCall.Predicates.target;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.equivalentTo;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAPackage;
 import static com.tngtech.archunit.core.domain.properties.HasName.Predicates.nameMatching;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 
 import com.tngtech.archunit.core.domain.JavaAccess;
 import com.tngtech.archunit.core.domain.JavaClasses;
@@ -16,12 +18,14 @@ import dev.insitu.rules.Filter;
 import dev.insitu.rules.Judge;
 import dev.insitu.rules.WorkBudget;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ArchitectureTest {
   private static final JavaClasses ALL =
@@ -29,7 +33,13 @@ class ArchitectureTest {
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("dev.insitu");
   private static final String[] CORES = {
-    "dev.insitu.rules..", "dev.insitu.protocol..", "dev.insitu.site..", "dev.insitu.coordinator.."
+    "dev.insitu.rules..",
+    "dev.insitu.protocol..",
+    "dev.insitu.site..",
+    "dev.insitu.alertlog..",
+    "dev.insitu.casework..",
+    "dev.insitu.analysis..",
+    "dev.insitu.coordinator.."
   };
 
   @Test
@@ -54,10 +64,6 @@ class ArchitectureTest {
   @ParameterizedTest
   @CsvSource({
     "site, store|index|lane, report|restate|pull|catchup|admission",
-    "coordinator, state, gateway|ingress|recovery|liveness|shard|evaluation|pull|log|query",
-    "coordinator, evaluation, gateway|ingress|recovery|liveness|shard|log|query",
-    "coordinator, shard|pull|sent|memory|pending|revision, gateway|ingress|recovery|overload",
-    "coordinator, log|alerts|sites, gateway|ingress|liveness|shard|evaluation|pull|query",
     "api, http, routes|console|health"
   })
   void noPackageDependsOnOneThatBuildsOnIt(String module, String lower, String upper) {
@@ -68,6 +74,45 @@ class ArchitectureTest {
         .dependOnClassesThat()
         .resideInAnyPackage(packages(module, upper))
         .check(ALL);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"alertlog", "casework", "analysis", "coordinator", "rules.probability"})
+  void noPackageIsInACycle(String part) {
+    slices()
+        .matching("dev.insitu.(**)")
+        .should()
+        .beFreeOfCycles()
+        .check(ALL.that(resideInAPackage("dev.insitu." + part + "..")));
+  }
+
+  /** In this order, each package of the engine uses only those before it. */
+  @Test
+  void theEngineIsLayered() {
+    List<String> layers =
+        List.of(
+            "state",
+            "liveness",
+            "publish",
+            "evaluation",
+            "work",
+            "sent",
+            "pull",
+            "lane",
+            "verdict",
+            "shard",
+            "dispatch",
+            "feed",
+            "gateway",
+            "recovery",
+            "supervisor",
+            "query",
+            "copy",
+            "intake");
+    for (int end = 1; end < layers.size(); end++) {
+      noPackageDependsOnOneThatBuildsOnIt(
+          "coordinator", layers.get(end - 1), String.join("|", layers.subList(end, layers.size())));
+    }
   }
 
   private static String[] packages(String module, String names) {
@@ -110,7 +155,7 @@ class ArchitectureTest {
         .and()
         .doNotBelongToAnyOf(WorkBudget.class)
         .and()
-        .haveNameNotMatching(".*[.](shard[.]BackgroundWork|backtest[.]KeyJudge).*")
+        .haveNameNotMatching(".*[.](work[.]BackgroundWork|backtest[.]KeyJudge).*")
         .should()
         .callConstructor(WorkBudget.class, long.class, BooleanSupplier.class)
         .check(ALL);
@@ -145,6 +190,9 @@ class ArchitectureTest {
             "dev.insitu.rules.probability..",
             "dev.insitu.rules.filters..",
             "dev.insitu.rules.judge..",
+            "dev.insitu.alertlog..",
+            "dev.insitu.casework..",
+            "dev.insitu.analysis..",
             "dev.insitu.coordinator..")
         .orShould()
         .dependOnClassesThat()

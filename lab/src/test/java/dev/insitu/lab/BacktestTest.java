@@ -4,9 +4,9 @@ import static dev.insitu.lab.BacktestedSites.START_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.insitu.coordinator.backtest.BacktestReport;
-import dev.insitu.coordinator.memory.TableMemory;
-import dev.insitu.coordinator.sites.LostEvents;
+import dev.insitu.alertlog.LostEvents;
+import dev.insitu.analysis.backtest.BacktestReport;
+import dev.insitu.analysis.backtest.TableMemory;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.lab.simulator.Usage;
 import dev.insitu.lab.traffic.RandomExtendedRules;

@@ -1,12 +1,12 @@
 package dev.insitu.lab;
 
-import dev.insitu.coordinator.backtest.Backtest;
-import dev.insitu.coordinator.backtest.BacktestReport;
-import dev.insitu.coordinator.backtest.BacktestSpec;
-import dev.insitu.coordinator.backtest.ListedAlerts;
-import dev.insitu.coordinator.backtest.TaskCourier;
-import dev.insitu.coordinator.memory.TableMemory;
-import dev.insitu.coordinator.sites.LostEvents;
+import dev.insitu.alertlog.LostEvents;
+import dev.insitu.analysis.backtest.Backtest;
+import dev.insitu.analysis.backtest.BacktestReport;
+import dev.insitu.analysis.backtest.BacktestSpec;
+import dev.insitu.analysis.backtest.ListedAlerts;
+import dev.insitu.analysis.backtest.TableMemory;
+import dev.insitu.analysis.backtest.TaskCourier;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;

@@ -1,8 +1,8 @@
 package dev.insitu.lab;
 
-import dev.insitu.coordinator.investigation.EventSearch;
-import dev.insitu.coordinator.investigation.Findings;
-import dev.insitu.coordinator.investigation.Investigator;
+import dev.insitu.analysis.investigation.EventSearch;
+import dev.insitu.analysis.investigation.Findings;
+import dev.insitu.analysis.investigation.Investigator;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;

@@ -2,9 +2,9 @@ package dev.insitu.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.investigation.EventCursor;
-import dev.insitu.coordinator.investigation.EventSearch;
-import dev.insitu.coordinator.investigation.Findings;
+import dev.insitu.analysis.investigation.EventCursor;
+import dev.insitu.analysis.investigation.EventSearch;
+import dev.insitu.analysis.investigation.Findings;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.FoundEvent;
 import dev.insitu.rules.Event;

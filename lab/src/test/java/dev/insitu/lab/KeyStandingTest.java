@@ -2,11 +2,11 @@ package dev.insitu.lab;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.investigation.EventCursor;
-import dev.insitu.coordinator.investigation.EventSearch;
-import dev.insitu.coordinator.investigation.KeyStanding;
-import dev.insitu.coordinator.investigation.KeyStanding.Status;
-import dev.insitu.coordinator.sites.LostEvents;
+import dev.insitu.alertlog.LostEvents;
+import dev.insitu.analysis.investigation.EventCursor;
+import dev.insitu.analysis.investigation.EventSearch;
+import dev.insitu.analysis.investigation.KeyStanding;
+import dev.insitu.analysis.investigation.KeyStanding.Status;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;

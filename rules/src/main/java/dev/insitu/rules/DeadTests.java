@@ -6,7 +6,7 @@ import dev.insitu.rules.Predicate.Compare;
 import dev.insitu.rules.Predicate.Literal;
 import dev.insitu.rules.Predicate.Operand;
 import dev.insitu.rules.Predicate.Operator;
-import dev.insitu.rules.probability.Condition;
+import dev.insitu.rules.probability.predicates.Condition;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;

@@ -7,8 +7,8 @@ import static dev.insitu.rules.EventBlock.next;
 import dev.insitu.rules.judge.JudgedEvaluator;
 import dev.insitu.rules.probability.CompoundEvaluator;
 import dev.insitu.rules.probability.HavingEvaluator;
-import dev.insitu.rules.probability.PatternEvaluator;
-import dev.insitu.rules.probability.SequenceEvaluator;
+import dev.insitu.rules.probability.patterns.PatternEvaluator;
+import dev.insitu.rules.probability.patterns.SequenceEvaluator;
 import java.util.BitSet;
 import java.util.List;
 

@@ -5,7 +5,7 @@ import dev.insitu.rules.Predicate.ColumnRef;
 import dev.insitu.rules.Predicate.EarlierRef;
 import dev.insitu.rules.Predicate.Literal;
 import dev.insitu.rules.Predicate.Operand;
-import dev.insitu.rules.probability.Condition;
+import dev.insitu.rules.probability.predicates.Condition;
 import java.math.BigInteger;
 import java.util.BitSet;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.insitu.rules;
 
 import dev.insitu.rules.judge.StepsJudge;
 import dev.insitu.rules.judge.TotalsJudge;
-import dev.insitu.rules.probability.EventSeries;
+import dev.insitu.rules.probability.totals.EventSeries;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

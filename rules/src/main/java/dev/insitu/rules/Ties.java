@@ -1,6 +1,6 @@
 package dev.insitu.rules;
 
-import dev.insitu.rules.probability.Condition;
+import dev.insitu.rules.probability.predicates.Condition;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.BitSet;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.insitu.rules.probability.EventSeries;
+import dev.insitu.rules.probability.totals.EventSeries;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

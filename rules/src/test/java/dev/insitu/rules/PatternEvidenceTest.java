@@ -2,7 +2,7 @@ package dev.insitu.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.rules.probability.PatternEvidence;
+import dev.insitu.rules.probability.patterns.PatternEvidence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

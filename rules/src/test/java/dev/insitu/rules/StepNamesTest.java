@@ -2,7 +2,7 @@ package dev.insitu.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.rules.probability.StepNames;
+import dev.insitu.rules.probability.patterns.StepNames;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

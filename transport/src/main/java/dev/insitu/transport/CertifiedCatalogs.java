@@ -1,6 +1,6 @@
 package dev.insitu.transport;
 
-import dev.insitu.coordinator.catalog.CatalogSigner;
+import dev.insitu.coordinator.gateway.CatalogSigner;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.Message;

@@ -1,7 +1,7 @@
 package dev.insitu.api.console;
 
-import dev.insitu.coordinator.alerts.Evidence;
-import dev.insitu.coordinator.memory.TableMemory;
+import dev.insitu.alertlog.records.Evidence;
+import dev.insitu.analysis.backtest.TableMemory;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Evaluator;

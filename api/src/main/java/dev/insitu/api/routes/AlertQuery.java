@@ -1,8 +1,8 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.alertlog.records.AlertFilter;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Request;
-import dev.insitu.coordinator.alerts.AlertFilter;
 import dev.insitu.protocol.clock.Time;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;

@@ -2,13 +2,13 @@ package dev.insitu.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;

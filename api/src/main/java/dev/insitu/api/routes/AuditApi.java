@@ -1,6 +1,6 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.coordinator.audit.AuditTrail;
+import dev.insitu.alertlog.change.AuditTrail;
 import java.util.concurrent.CompletableFuture;
 
 /** What the HTTP API needs of the audit trail. */

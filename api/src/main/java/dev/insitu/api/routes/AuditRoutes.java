@@ -1,11 +1,11 @@
 package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.alertlog.change.AuditTrail;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.coordinator.audit.AuditTrail;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.proto.AuditRecord;
 import java.io.IOException;

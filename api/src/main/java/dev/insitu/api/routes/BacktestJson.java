@@ -1,8 +1,8 @@
 package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.insitu.coordinator.backtest.BacktestReport;
-import dev.insitu.coordinator.backtest.BacktestSpec;
+import dev.insitu.analysis.backtest.BacktestReport;
+import dev.insitu.analysis.backtest.BacktestSpec;
 import dev.insitu.ingest.Json;
 import java.io.IOException;
 import java.util.Locale;

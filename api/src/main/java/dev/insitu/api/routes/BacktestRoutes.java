@@ -1,11 +1,11 @@
 package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.analysis.backtest.BacktestSpec;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.coordinator.backtest.BacktestSpec;
 import dev.insitu.ingest.Json;
 import dev.insitu.rules.Rule;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.coordinator.backtest.BacktestReport;
-import dev.insitu.coordinator.backtest.BacktestSpec;
-import dev.insitu.coordinator.backtest.ListedAlerts;
+import dev.insitu.analysis.backtest.BacktestReport;
+import dev.insitu.analysis.backtest.BacktestSpec;
+import dev.insitu.analysis.backtest.ListedAlerts;
 import java.util.Optional;
 
 /**

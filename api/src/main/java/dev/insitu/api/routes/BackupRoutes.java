@@ -5,7 +5,7 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.coordinator.backup.RestorePlanner;
+import dev.insitu.casework.backup.RestorePlanner;
 import dev.insitu.protocol.proto.RestoreStep;
 import java.util.List;
 import java.util.Locale;

@@ -1,6 +1,6 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.coordinator.backup.RestorePlanner;
+import dev.insitu.casework.backup.RestorePlanner;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BackupPiece;

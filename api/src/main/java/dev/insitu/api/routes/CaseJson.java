@@ -1,7 +1,7 @@
 package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import dev.insitu.coordinator.cases.CaseRows;
+import dev.insitu.casework.cases.CaseRows;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseEdit;

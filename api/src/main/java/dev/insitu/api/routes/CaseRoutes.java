@@ -2,13 +2,13 @@ package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.insitu.alertlog.records.Spellings;
 import dev.insitu.api.csv.CaseCsv;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.coordinator.alerts.Spellings;
-import dev.insitu.coordinator.cases.CaseSearch;
+import dev.insitu.casework.cases.CaseSearch;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.proto.Case;

@@ -1,7 +1,7 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.coordinator.cases.CaseRows;
-import dev.insitu.coordinator.cases.CaseSearch;
+import dev.insitu.casework.cases.CaseRows;
+import dev.insitu.casework.cases.CaseSearch;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;

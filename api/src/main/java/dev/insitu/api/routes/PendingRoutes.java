@@ -2,11 +2,11 @@ package dev.insitu.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.alertlog.records.Spellings;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.coordinator.alerts.Spellings;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.PendingPage;
 import dev.insitu.protocol.message.PendingWindow;

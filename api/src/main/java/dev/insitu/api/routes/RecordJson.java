@@ -7,7 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import dev.insitu.coordinator.alerts.AlertPage;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;

@@ -1,13 +1,13 @@
 package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.alertlog.records.AlertCounts;
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.OlderPage;
 import dev.insitu.api.csv.RecordCsv;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.coordinator.alerts.AlertCounts;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.OlderPage;
 import dev.insitu.rules.Shadow;
 import java.io.IOException;
 import java.util.List;

@@ -3,14 +3,14 @@ package dev.insitu.api.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import dev.insitu.alertlog.RuleStatus;
+import dev.insitu.alertlog.catalog.RuleHistory;
+import dev.insitu.alertlog.catalog.RuleVersion;
 import dev.insitu.api.http.Precondition;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
-import dev.insitu.coordinator.catalog.RuleHistory;
-import dev.insitu.coordinator.catalog.RuleStatus;
-import dev.insitu.coordinator.catalog.RuleVersion;
 import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;

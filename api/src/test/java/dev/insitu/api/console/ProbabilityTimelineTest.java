@@ -2,7 +2,7 @@ package dev.insitu.api.console;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.memory.TableMemory;
+import dev.insitu.analysis.backtest.TableMemory;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;

@@ -4,12 +4,12 @@ import static dev.insitu.api.routes.TestClient.AUTHORIZATION;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.TestClient.Answer;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.rules.Event;

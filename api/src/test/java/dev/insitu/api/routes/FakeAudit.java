@@ -2,7 +2,7 @@ package dev.insitu.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.insitu.coordinator.audit.AuditTrail;
+import dev.insitu.alertlog.change.AuditTrail;
 import dev.insitu.protocol.proto.AuditRecord;
 import java.util.List;
 import java.util.Optional;

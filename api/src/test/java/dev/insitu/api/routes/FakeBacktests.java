@@ -1,9 +1,9 @@
 package dev.insitu.api.routes;
 
-import dev.insitu.coordinator.backtest.BacktestReport;
-import dev.insitu.coordinator.backtest.BacktestSpec;
-import dev.insitu.coordinator.backtest.ListedAlerts;
-import dev.insitu.coordinator.backtest.LiveCost;
+import dev.insitu.analysis.backtest.BacktestReport;
+import dev.insitu.analysis.backtest.BacktestSpec;
+import dev.insitu.analysis.backtest.ListedAlerts;
+import dev.insitu.analysis.backtest.LiveCost;
 import java.math.BigDecimal;
 import java.util.HashMap;
 import java.util.List;

@@ -2,7 +2,7 @@ package dev.insitu.api.routes;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.insitu.coordinator.cases.CaseSearch;
+import dev.insitu.casework.cases.CaseSearch;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;

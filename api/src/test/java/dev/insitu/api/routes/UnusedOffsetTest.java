@@ -2,10 +2,10 @@ package dev.insitu.api.routes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.HttpServer;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
 import dev.insitu.protocol.message.Command;
 import java.io.IOException;
 import java.util.List;

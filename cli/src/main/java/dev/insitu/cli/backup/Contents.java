@@ -2,9 +2,9 @@ package dev.insitu.cli.backup;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.backup.BackupReader;
+import dev.insitu.casework.backup.SplitCases;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.Progress;
-import dev.insitu.coordinator.backup.SplitCases;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BackupPiece;

@@ -4,9 +4,9 @@ import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.api.backup.BackupReader;
+import dev.insitu.casework.backup.ListDigest;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
-import dev.insitu.coordinator.backup.ListDigest;
 import dev.insitu.host.Folders;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.clock.Time;

@@ -1,8 +1,8 @@
 package dev.insitu.cli.backup;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.casework.backup.SplitCases;
 import dev.insitu.cli.client.Nodes;
-import dev.insitu.coordinator.backup.SplitCases;
 import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BackupPiece;
 import dev.insitu.protocol.proto.RestoreStep;

@@ -5,11 +5,11 @@ import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import dev.insitu.alertlog.records.Evidence;
 import dev.insitu.api.routes.RecordJson;
 import dev.insitu.cli.ListFiles;
 import dev.insitu.cli.Progress;
 import dev.insitu.cli.RulesFile;
-import dev.insitu.coordinator.alerts.Evidence;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.AlertCommands.Alert;
 import dev.insitu.protocol.message.AlertCommands.Exhibit;

@@ -2,10 +2,10 @@ package dev.insitu.cli.rules;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.insitu.alertlog.catalog.RestoredVersions;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
-import dev.insitu.coordinator.catalog.RestoredVersions;
 import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;

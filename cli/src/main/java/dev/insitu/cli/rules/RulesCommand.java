@@ -1,6 +1,7 @@
 package dev.insitu.cli.rules;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.alertlog.catalog.HeldRules;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.RulesFile;
@@ -8,7 +9,6 @@ import dev.insitu.cli.RulesText;
 import dev.insitu.cli.ShadowOption;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
-import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleNotes;

@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.copy;
 
-import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.dispatch.SiteStream;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;

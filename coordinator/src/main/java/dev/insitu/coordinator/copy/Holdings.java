@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.copy;
 
-import dev.insitu.coordinator.gaps.GapTracker;
-import dev.insitu.coordinator.ingress.ShardDispatcher;
-import dev.insitu.coordinator.ingress.SiteStreams;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.dispatch.ShardDispatcher;
+import dev.insitu.coordinator.dispatch.SiteStreams;
 import dev.insitu.coordinator.recovery.RecoveryScheduler;
+import dev.insitu.coordinator.supervisor.GapTracker;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 

@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.copy;
 
-import dev.insitu.coordinator.ingress.Sieve;
-import dev.insitu.coordinator.ingress.SiteQuota;
-import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.dispatch.Sieve;
+import dev.insitu.coordinator.dispatch.SiteQuota;
+import dev.insitu.coordinator.dispatch.SiteStream;
 import dev.insitu.coordinator.state.KeyPlace;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.ByteReader;

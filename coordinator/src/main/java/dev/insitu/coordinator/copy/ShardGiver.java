@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.copy;
 
 import com.google.protobuf.ByteString;
-import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.dispatch.SiteStream;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.state.CopiedPage;
 import dev.insitu.protocol.cluster.Shards;

@@ -1,13 +1,13 @@
 package dev.insitu.coordinator.copy;
 
-import dev.insitu.coordinator.ingress.Sieve;
+import dev.insitu.coordinator.dispatch.Sieve;
 import dev.insitu.coordinator.liveness.ClusterView;
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.CopiedPage;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Statement;

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.evaluation;
 
 import dev.insitu.coordinator.state.PushedEvent;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.clock.Span;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,7 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.pull.PullPlan;
 import dev.insitu.coordinator.state.PushedEvent;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.message.Command;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

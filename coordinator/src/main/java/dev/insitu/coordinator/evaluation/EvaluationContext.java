@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.alerts.Evidence;
+import dev.insitu.alertlog.records.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;

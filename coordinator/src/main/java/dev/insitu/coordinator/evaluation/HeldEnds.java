@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import java.util.Collection;
 import java.util.Map;

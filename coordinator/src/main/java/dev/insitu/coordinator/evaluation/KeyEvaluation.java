@@ -1,14 +1,10 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.alerts.AlertedEnds;
-import dev.insitu.coordinator.pull.PullPlan;
-import dev.insitu.coordinator.pull.PullPlanner;
-import dev.insitu.coordinator.settle.AbsenceScreen;
-import dev.insitu.coordinator.settle.SettledEvaluation;
+import dev.insitu.alertlog.records.AlertedEnds;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.WorkBudget;
 import org.jspecify.annotations.Nullable;

@@ -1,7 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.pull.PullPlan;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.rules.WorkBudget;
 import java.util.stream.Stream;
 

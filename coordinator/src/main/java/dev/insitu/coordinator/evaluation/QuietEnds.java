@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.alerts.AlertedEnds;
+import dev.insitu.alertlog.records.AlertedEnds;
 import dev.insitu.protocol.clock.Time;
 import java.util.NavigableSet;
 import java.util.TreeSet;

@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.evaluation;
 
-import dev.insitu.coordinator.alerts.Evidence;
+import dev.insitu.alertlog.records.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.probability.PatternEvidence;
+import dev.insitu.rules.probability.patterns.PatternEvidence;
 import java.util.List;
 import java.util.function.Predicate;
 

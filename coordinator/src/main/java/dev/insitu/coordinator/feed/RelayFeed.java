@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.feed;
 
 import dev.insitu.coordinator.liveness.ClusterView;
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Statement;

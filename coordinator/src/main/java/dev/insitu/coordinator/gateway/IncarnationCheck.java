@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message.Incarnation;

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 
 /**
  * Says when a gateway's urgent requests leave. Owners make them one by one while they work through

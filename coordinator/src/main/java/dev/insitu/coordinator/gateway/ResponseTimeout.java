@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.protocol.cluster.Timeouts;
 
 /** How long to wait for something that a site owes: its slowest recent response, and a margin. */
 final class ResponseTimeout {

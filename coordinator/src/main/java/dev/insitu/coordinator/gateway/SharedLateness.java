@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

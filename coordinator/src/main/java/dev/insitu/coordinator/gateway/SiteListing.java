@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.protocol.message.Command;
 import org.jspecify.annotations.Nullable;

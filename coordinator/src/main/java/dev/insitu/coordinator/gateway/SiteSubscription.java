@@ -1,11 +1,10 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.PauseMonitor;
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Reports;
 import dev.insitu.protocol.message.Message.Subscribe;

@@ -1,7 +1,7 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;

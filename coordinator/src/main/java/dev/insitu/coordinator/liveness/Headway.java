@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 
 /**
  * Notices a standby that sends heartbeats but never gets warm, as behind a link that fails one way.

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.liveness;
 
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.MemberStatus;
 import java.util.ArrayList;

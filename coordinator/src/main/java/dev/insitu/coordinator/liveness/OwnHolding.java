@@ -2,6 +2,7 @@ package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.MemberStatus.Holding;
 
 /** Works out what this coordinator says of its own shards. */

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 
 /**
  * A clock for timeouts that stands still while its thread does. Silence during a pause says nothing

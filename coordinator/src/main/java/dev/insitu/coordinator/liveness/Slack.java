@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
+import dev.insitu.protocol.cluster.Timeouts;
+
 /**
  * What recent stalls add to the timeouts after which a node is replaced. Without it, a cluster that
  * is short of processor time takes its own slowness for deaths, and each needless takeover or

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.MemberStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;

@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.pull;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
-import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.work.ShardOutput;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -43,7 +43,7 @@ public final class ClaimRebalancer {
   }
 
   /** While an alert stands for a hot key, none of its events need move. */
-  void rest(KeyState state, LaneRule rule, long quietUntilMs, EvaluationContext context) {
+  public void rest(KeyState state, LaneRule rule, long quietUntilMs, EvaluationContext context) {
     Lane lane = context.lane();
     long nowMs = context.nowMs();
     long fromMs = Time.floor(nowMs);

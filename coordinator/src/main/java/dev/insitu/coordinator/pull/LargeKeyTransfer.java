@@ -3,18 +3,19 @@ package dev.insitu.coordinator.pull;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.memory.MemoryBudget;
-import dev.insitu.coordinator.shard.ShardEnvironment;
-import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.coordinator.work.MemoryBudget;
+import dev.insitu.coordinator.work.ShardEnvironment;
+import dev.insitu.coordinator.work.ShardOutput;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -191,7 +192,7 @@ public final class LargeKeyTransfer {
   }
 
   /** Returns whether a pull needs events that were left unfetched. They are fetched from now on. */
-  boolean beginFetching(PullPlan plan, EvaluationContext context) {
+  public boolean beginFetching(PullPlan plan, EvaluationContext context) {
     if (fetchesAll || plan.sparesUnlimited()) {
       return false;
     }
@@ -281,7 +282,7 @@ public final class LargeKeyTransfer {
   }
 
   /** The heard sites whose ceilings pass this level somewhere in a span. */
-  static List<SiteId> sitesAbove(
+  public static List<SiteId> sitesAbove(
       int level, Map<SiteId, Steps> ceilings, Span span, EvaluationContext context) {
     return ceilings.entrySet().stream()
         .filter(site -> site.getValue().highest(span.firstMs(), span.lastMs()) > level)
@@ -295,7 +296,7 @@ public final class LargeKeyTransfer {
   }
 
   /** Returns whether the window with this end is about to expire. */
-  static boolean oweGapIfExpiring(
+  public static boolean oweGapIfExpiring(
       List<SiteId> sites, long endMs, EvaluationContext context, ShardEnvironment environment) {
     boolean expiring = isExpiring(endMs, context);
     if (expiring) {

@@ -2,9 +2,10 @@ package dev.insitu.coordinator.pull;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
-import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.work.ShardOutput;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import java.util.LinkedHashMap;

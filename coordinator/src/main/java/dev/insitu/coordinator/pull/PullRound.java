@@ -2,16 +2,17 @@ package dev.insitu.coordinator.pull;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.shard.BackgroundWork;
-import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.coordinator.work.BackgroundWork;
+import dev.insitu.coordinator.work.ShardOutput;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.rules.WorkBudget;
 import java.util.Collections;
@@ -60,7 +61,7 @@ public final class PullRound {
   private final OwedPulls owed;
 
   /** Sends the pulls. The last round counts only if it was urgent. */
-  PullRound(
+  public PullRound(
       KeyState state,
       LaneRule rule,
       PullPlan plan,
@@ -101,7 +102,7 @@ public final class PullRound {
   }
 
   /** The next round, if this one wanted all events at once and is over before they have come. */
-  PullRound continued(
+  public PullRound continued(
       KeyState state, LaneRule rule, EvaluationContext context, Consumer<ShardOutput> output) {
     boolean goesOn =
         plan.urgent()
@@ -119,7 +120,7 @@ public final class PullRound {
   }
 
   /** Whether waiting for this round's answers is as good as making another pull now. */
-  boolean serves(PullPlan other, EvaluationContext context) {
+  public boolean serves(PullPlan other, EvaluationContext context) {
     long firstMs = other.events().firstMs();
     return requests.isUnderWay(context)
         && (!other.urgent() || plan.urgent() && plan.events().contains(new Span(firstMs, firstMs)));

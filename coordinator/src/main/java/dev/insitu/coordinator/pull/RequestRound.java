@@ -2,12 +2,12 @@ package dev.insitu.coordinator.pull;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.shard.ShardOutput;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.work.ShardOutput;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Request;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -91,7 +91,7 @@ public final class RequestRound {
     unanswered.remove(site);
   }
 
-  void answeredBy(Predicate<SiteId> sites) {
+  public void answeredBy(Predicate<SiteId> sites) {
     unanswered.removeIf(sites);
   }
 

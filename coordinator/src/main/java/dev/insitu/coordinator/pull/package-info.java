@@ -1,4 +1,5 @@
 /**
- * Asks sites for the events or lower ceilings that a verdict needs. Start at {@link PullPlanner}.
+ * Asks sites for the events or lower ceilings that a verdict needs, and waits for the answers.
+ * Start at {@link PullRound}.
  */
 package dev.insitu.coordinator.pull;

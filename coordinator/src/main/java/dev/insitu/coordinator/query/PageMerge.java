@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.query;
 
-import dev.insitu.coordinator.ingress.ShardDispatcher;
+import dev.insitu.coordinator.dispatch.ShardDispatcher;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingPage;

@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.query;
 
 import dev.insitu.coordinator.liveness.Assignment;
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingPage;

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.recovery;
 
+import dev.insitu.coordinator.dispatch.LinePace;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;

@@ -1,10 +1,10 @@
 package dev.insitu.coordinator.recovery;
 
-import dev.insitu.coordinator.ingress.ShardDispatcher;
-import dev.insitu.coordinator.ingress.SiteStream;
-import dev.insitu.coordinator.ingress.SiteStreams;
-import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.shard.ShardOutput;
+import dev.insitu.coordinator.dispatch.ShardDispatcher;
+import dev.insitu.coordinator.dispatch.SiteStream;
+import dev.insitu.coordinator.dispatch.SiteStreams;
+import dev.insitu.coordinator.publish.AlertProposer;
+import dev.insitu.coordinator.work.ShardOutput;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.SiteCommands.Checkpoint;

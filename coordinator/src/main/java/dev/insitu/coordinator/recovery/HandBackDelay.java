@@ -1,8 +1,8 @@
 package dev.insitu.coordinator.recovery;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.LivenessTracker;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.clock.Time;
 
 /**

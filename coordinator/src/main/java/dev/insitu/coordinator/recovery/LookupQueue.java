@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.recovery;
 
-import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.dispatch.ScanCursor;
+import dev.insitu.coordinator.dispatch.SiteStream;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SlotSet;

@@ -10,21 +10,21 @@ import dev.insitu.protocol.cluster.Topology;
  * <p>That number comes from its team and its seat, which no other member has while it is one. A
  * later member may get the seat, but by then the clock has moved on.
  */
-final class ScanIds {
+public final class ScanIds {
   private static final int BITS_PER_MILLISECOND = 8;
   private static final int COORDINATOR_BITS = 10;
 
   private final int coordinator;
   private long last;
 
-  ScanIds(String node, Topology topology) {
+  public ScanIds(String node, Topology topology) {
     int number =
         topology.membership().seatOf(node).number() * topology.teams().size()
             + Topology.indexOf(topology.teams(), node);
     this.coordinator = number % (1 << COORDINATOR_BITS);
   }
 
-  long next(long nowMs) {
+  public long next(long nowMs) {
     last = Math.max(last + 1, Math.abs(nowMs) << BITS_PER_MILLISECOND);
     return last << COORDINATOR_BITS | coordinator;
   }

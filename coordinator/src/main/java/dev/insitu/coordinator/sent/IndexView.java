@@ -1,7 +1,11 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.alertlog.sent.Keying;
+import dev.insitu.alertlog.sent.Period;
+import dev.insitu.alertlog.sent.SentIndex;
+import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;

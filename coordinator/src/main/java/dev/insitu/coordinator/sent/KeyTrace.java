@@ -1,6 +1,9 @@
 package dev.insitu.coordinator.sent;
 
-import dev.insitu.coordinator.sent.SentIndex.StandIn;
+import dev.insitu.alertlog.sent.Keying;
+import dev.insitu.alertlog.sent.SentIndex;
+import dev.insitu.alertlog.sent.SentIndex.StandIn;
+import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -22,7 +25,7 @@ import java.util.List;
 import java.util.Map;
 
 /** What the log has of one key, in a size that is bounded however many events that is. */
-final class KeyTrace {
+public final class KeyTrace {
   /** Beyond so many events, by {@link PushedEvent#units}, it keeps one in every few seconds. */
   private static final int MOST_KEPT = 1024;
 
@@ -224,7 +227,8 @@ final class KeyTrace {
   }
 
   /** Adds a mark for each rule of a lane whose windows an event of this key holds. */
-  static void addMarks(SentEvent sent, String key, Lane lane, WorkBudget work, List<Mark> marks) {
+  public static void addMarks(
+      SentEvent sent, String key, Lane lane, WorkBudget work, List<Mark> marks) {
     for (LaneRule rule : lane.members()) {
       if (holds(sent, lane, rule, work)) {
         marks.add(markOf(sent.event(), key, rule));

@@ -1,21 +1,25 @@
 package dev.insitu.coordinator.sent;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.sent.Format8Rows;
+import dev.insitu.alertlog.sent.Keying;
+import dev.insitu.alertlog.sent.SentIndex;
+import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.shard.ShardEnvironment;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Overlap;
 import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.SentCommands.Mark;
@@ -47,7 +51,7 @@ public final class UnheardEvents {
   /** By its site's clock, an event was saved at most so many beats after the one of its row. */
   private static final int SKEW_BEATS = 2;
 
-  Keying keying;
+  public Keying keying;
   private final int shard;
   private final AlertLogStateMachine alertLog;
   private final SentLog log;

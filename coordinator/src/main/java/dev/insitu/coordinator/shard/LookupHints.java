@@ -1,6 +1,9 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.coordinator.lane.KeyCoverage;
+import dev.insitu.coordinator.work.ShardEnvironment;
+import dev.insitu.coordinator.work.ShardOutput;
+import dev.insitu.protocol.clock.Span;
 
 /**
  * Guesses from the log which of a loading shard's keys are near a hit, since a new owner knows

@@ -1,7 +1,10 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.lane.LaneState;
+import dev.insitu.coordinator.lane.OpenKey;
 import dev.insitu.coordinator.state.CopiedPage;
 import dev.insitu.coordinator.state.KeyPlace;
+import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.proto.CopiedEnds;
 import dev.insitu.protocol.proto.CopiedKeys;

@@ -1,8 +1,13 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.sent.AbsentKeyScan;
+import dev.insitu.coordinator.lane.AbsentKeyScan;
+import dev.insitu.coordinator.lane.LaneState;
+import dev.insitu.coordinator.lane.Obligation;
+import dev.insitu.coordinator.lane.Obligations;
+import dev.insitu.coordinator.work.Blocker;
+import dev.insitu.coordinator.work.WorkClass;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import java.util.Collection;
 
 /**

@@ -1,7 +1,10 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.coordinator.lane.LaneState;
+import dev.insitu.coordinator.lane.Obligation;
+import dev.insitu.coordinator.lane.OpenKey;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import java.util.Collection;

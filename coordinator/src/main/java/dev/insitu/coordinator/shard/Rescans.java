@@ -1,11 +1,16 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.liveness.Timeouts;
+import dev.insitu.coordinator.lane.KeyScan;
+import dev.insitu.coordinator.lane.LaneState;
+import dev.insitu.coordinator.lane.OpenKey;
 import dev.insitu.coordinator.state.KeyStateStore;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.coordinator.work.PieceLimits;
+import dev.insitu.coordinator.work.RescanRequest;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Span;
+import dev.insitu.protocol.cluster.Timeouts;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -1,7 +1,13 @@
 package dev.insitu.coordinator.shard;
 
-import dev.insitu.coordinator.pending.PendingWindowScan;
-import dev.insitu.coordinator.sent.Outbox;
+import dev.insitu.coordinator.lane.LaneState;
+import dev.insitu.coordinator.publish.Outbox;
+import dev.insitu.coordinator.work.RescanRequest;
+import dev.insitu.coordinator.work.ShardBatch;
+import dev.insitu.coordinator.work.ShardEnvironment;
+import dev.insitu.coordinator.work.ShardOutput;
+import dev.insitu.coordinator.work.ShardStats;
+import dev.insitu.coordinator.work.WorkClass;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;

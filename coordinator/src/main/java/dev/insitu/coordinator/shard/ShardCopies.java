@@ -1,11 +1,14 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.Decision;
-import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.state.CopiedPage;
 import dev.insitu.coordinator.state.KeyState;
-import dev.insitu.coordinator.state.Span;
+import dev.insitu.coordinator.work.MemoryBudget;
+import dev.insitu.coordinator.work.RescanRequest;
+import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.proto.CopiedEnds;
 import dev.insitu.protocol.proto.CopiedKeys;
 import dev.insitu.protocol.proto.CopyMark;

@@ -1,7 +1,12 @@
 package dev.insitu.coordinator.shard;
 
 import dev.insitu.coordinator.evaluation.SitePosition;
+import dev.insitu.coordinator.lane.LaneState;
+import dev.insitu.coordinator.lane.OpenKey;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.work.ShardBatch;
+import dev.insitu.coordinator.work.ShardEnvironment;
+import dev.insitu.coordinator.work.ShardOutput;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.SiteCommands.Checkpoint;
@@ -25,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * <p>A site is <em>absent</em> while it is unheard and its snapshot is unfinished. A key that is
  * evaluated then may be ruled out only for lack of what that site had said. So the site is owed a
  * replay of all sites' mentions, from the oldest that was evaluated without it. As a rule only a
- * later owner needs that, since this one knows which keys those were ({@link DeferredClaims}).
+ * later owner needs that, since this one knows which keys those were ({@code DeferredClaims}).
  *
  * <p>A site that returns replays its own mentions at once. The others' wait for its snapshot, which
  * tells the few of them that it bears on from all the rest.

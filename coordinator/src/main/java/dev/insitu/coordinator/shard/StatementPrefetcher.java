@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.coordinator.lane.LaneState;
+import dev.insitu.coordinator.work.ShardBatch;
 import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.Collection;

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.state;
 
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.Terms;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.rules.PagedList;
 import java.util.ArrayList;
 import java.util.Comparator;

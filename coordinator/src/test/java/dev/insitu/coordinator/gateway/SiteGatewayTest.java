@@ -2,21 +2,19 @@ package dev.insitu.coordinator.gateway;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.catalog.CatalogBootstrap;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.coordinator.feed.RelayFeed;
-import dev.insitu.coordinator.list.ListSender;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.link.LinkDecoder;
 import dev.insitu.protocol.message.Credits;

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.cluster.Timeouts;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

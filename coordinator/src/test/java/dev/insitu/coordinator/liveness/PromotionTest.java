@@ -4,6 +4,7 @@ import static dev.insitu.coordinator.liveness.Teams.LOAD_MS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.liveness.StandbyStatus.State;
+import dev.insitu.protocol.cluster.Timeouts;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.liveness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.ProbeAck.State;

@@ -2,7 +2,8 @@ package dev.insitu.coordinator.recovery;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.ingress.SiteStream;
+import dev.insitu.coordinator.dispatch.ScanCursor;
+import dev.insitu.coordinator.dispatch.SiteStream;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;

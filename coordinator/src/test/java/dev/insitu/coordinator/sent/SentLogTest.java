@@ -1,14 +1,17 @@
 package dev.insitu.coordinator.sent;
 
-import static dev.insitu.coordinator.log.TestLog.alert;
-import static dev.insitu.coordinator.log.TestLog.settled;
+import static dev.insitu.alertlog.TestLog.alert;
+import static dev.insitu.alertlog.TestLog.settled;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.coordinator.log.KeyValueStore;
-import dev.insitu.coordinator.log.Rows;
-import dev.insitu.coordinator.log.TestLog;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.TestLog;
+import dev.insitu.alertlog.sent.Keying;
+import dev.insitu.alertlog.sent.PushedSlots;
+import dev.insitu.alertlog.sent.SentIndex;
+import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.alertlog.store.Rows;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Relevance;
 import dev.insitu.protocol.clock.Time;
@@ -32,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class SentLogTest {
+public class SentLogTest {
   private static final long WITHIN_MS = 60_000;
   private static final Rule RULE = TestLog.SCRIPT.rules().get(0);
   private static final Keying KEYING = new Keying(RULE.stream(), RULE.key());
@@ -202,7 +205,7 @@ class SentLogTest {
     return rows.size();
   }
 
-  static Block block(String site, String key, long... timesMs) {
+  public static Block block(String site, String key, long... timesMs) {
     List<Value> values = List.of(new Value.Text(key));
     List<SentEvent> events =
         LongStream.of(timesMs)

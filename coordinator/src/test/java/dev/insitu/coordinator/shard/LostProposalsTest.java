@@ -2,6 +2,7 @@ package dev.insitu.coordinator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.coordinator.work.ShardBatch;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;

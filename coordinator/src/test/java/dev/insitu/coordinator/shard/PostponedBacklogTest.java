@@ -2,15 +2,19 @@ package dev.insitu.coordinator.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.SitePosition;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.coordinator.work.MemoryBudget;
+import dev.insitu.coordinator.work.OwedWork;
+import dev.insitu.coordinator.work.ShardBatch;
+import dev.insitu.coordinator.work.ShardEnvironment;
+import dev.insitu.coordinator.work.Workers;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;

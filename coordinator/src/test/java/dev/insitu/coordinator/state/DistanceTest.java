@@ -6,6 +6,7 @@ import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;

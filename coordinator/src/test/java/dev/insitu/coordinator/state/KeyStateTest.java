@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;

@@ -2,11 +2,11 @@ package dev.insitu.host.config;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.insitu.coordinator.catalog.HeldRules;
+import dev.insitu.alertlog.catalog.HeldRules;
 import dev.insitu.ingest.TextFile;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
-import dev.insitu.rules.probability.CompiledSize;
+import dev.insitu.rules.probability.predicates.CompiledSize;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Locale;

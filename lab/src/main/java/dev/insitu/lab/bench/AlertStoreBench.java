@@ -1,13 +1,13 @@
 package dev.insitu.lab.bench;
 
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
-import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.coordinator.backup.Casework;
-import dev.insitu.coordinator.cases.CaseHandler;
-import dev.insitu.coordinator.cases.CaseRows;
-import dev.insitu.coordinator.cases.CaseSearch;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
+import dev.insitu.alertlog.records.RecordLog;
+import dev.insitu.casework.Casework;
+import dev.insitu.casework.cases.CaseHandler;
+import dev.insitu.casework.cases.CaseRows;
+import dev.insitu.casework.cases.CaseSearch;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;

@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.alertlog.RuleStatus;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

@@ -1,7 +1,7 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.coordinator.log.KeyValueStore;
+import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.alertlog.store.KeyValueStore;
 import dev.insitu.site.log.Batch;
 import java.util.function.BiPredicate;
 import java.util.function.DoubleConsumer;

@@ -1,8 +1,8 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.backup.Casework;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.casework.Casework;
 import dev.insitu.lab.history.History;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;

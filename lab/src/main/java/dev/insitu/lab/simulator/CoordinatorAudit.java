@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.alerts.RecordLog;
+import dev.insitu.alertlog.records.RecordLog;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.rules.PagedList;

@@ -1,18 +1,18 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
+import dev.insitu.alertlog.records.RecordLog;
+import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.casework.Casework;
 import dev.insitu.coordinator.Coordinator;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
-import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.coordinator.backup.Casework;
 import dev.insitu.coordinator.liveness.LivenessTracker;
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.coordinator.memory.MemoryBudget;
-import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
+import dev.insitu.coordinator.work.MemoryBudget;
+import dev.insitu.coordinator.work.Workers;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.alertlog.RuleStatus;
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.RandomRules;

@@ -1,7 +1,7 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.list.ListHandler;
-import dev.insitu.coordinator.list.ListRows;
+import dev.insitu.alertlog.list.ListHandler;
+import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.protocol.clock.Time;

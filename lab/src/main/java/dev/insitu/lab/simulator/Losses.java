@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.history.Loss;

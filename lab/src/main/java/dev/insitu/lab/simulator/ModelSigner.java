@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.catalog.CatalogSigner;
+import dev.insitu.coordinator.gateway.CatalogSigner;
 import dev.insitu.protocol.message.Message;
 import java.util.HashSet;
 import java.util.Set;

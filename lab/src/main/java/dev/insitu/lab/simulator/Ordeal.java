@@ -1,13 +1,13 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.catalog.RuleStatus;
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.alertlog.RuleStatus;
+import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

@@ -1,9 +1,9 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;

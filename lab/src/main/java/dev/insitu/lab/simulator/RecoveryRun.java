@@ -1,7 +1,7 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.catalog.RuleStatus;
-import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.alertlog.RuleStatus;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.history.History;

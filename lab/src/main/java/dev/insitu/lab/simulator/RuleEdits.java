@@ -1,6 +1,6 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.catalog.NamedRule;
+import dev.insitu.alertlog.catalog.NamedRule;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;

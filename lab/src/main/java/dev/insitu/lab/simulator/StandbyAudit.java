@@ -2,15 +2,15 @@ package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.copy.Holdings;
 import dev.insitu.coordinator.evaluation.Allowances;
-import dev.insitu.coordinator.shard.LaneState;
+import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PackedKeys;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.state.Span;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;

@@ -1,8 +1,8 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.coordinator.liveness.LivenessTracker;
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.history.Fault;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.List;

@@ -1,8 +1,8 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.coordinator.memory.MemoryBudget;
-import dev.insitu.coordinator.shard.PieceLimits;
 import dev.insitu.coordinator.state.PageStore;
+import dev.insitu.coordinator.work.MemoryBudget;
+import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;

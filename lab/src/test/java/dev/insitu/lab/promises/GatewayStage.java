@@ -2,7 +2,7 @@ package dev.insitu.lab.promises;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.lab.simulator.Machine;

@@ -12,7 +12,7 @@ import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import dev.insitu.rules.probability.PatternEvidence;
+import dev.insitu.rules.probability.patterns.PatternEvidence;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;

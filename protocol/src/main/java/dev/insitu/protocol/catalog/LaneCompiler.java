@@ -3,7 +3,7 @@ package dev.insitu.protocol.catalog;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
-import dev.insitu.rules.probability.CompiledSize;
+import dev.insitu.rules.probability.predicates.CompiledSize;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

@@ -14,7 +14,7 @@ import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.filters.StepComparison;
-import dev.insitu.rules.probability.PatternEvidence;
+import dev.insitu.rules.probability.patterns.PatternEvidence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

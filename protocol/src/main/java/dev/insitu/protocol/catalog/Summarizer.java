@@ -6,7 +6,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Total;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.ExpectedTotals;
-import dev.insitu.rules.probability.StepNames;
+import dev.insitu.rules.probability.patterns.StepNames;
 import java.util.ArrayList;
 import java.util.List;
 

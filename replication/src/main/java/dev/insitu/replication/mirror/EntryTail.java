@@ -1,9 +1,9 @@
 package dev.insitu.replication.mirror;
 
-import static dev.insitu.coordinator.log.KeyValueStore.Table.ENTRIES;
+import static dev.insitu.alertlog.store.KeyValueStore.Table.ENTRIES;
 
-import dev.insitu.coordinator.log.KeyValueStore;
-import dev.insitu.coordinator.log.Rows;
+import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.alertlog.store.Rows;
 import dev.insitu.protocol.message.Message;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

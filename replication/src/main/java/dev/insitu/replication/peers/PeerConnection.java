@@ -2,8 +2,8 @@ package dev.insitu.replication.peers;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.host.Timers;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.replication.LogSettings;
 import dev.insitu.transport.LinkSecurity;

@@ -2,9 +2,9 @@ package dev.insitu.replication.mirror;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.coordinator.log.KeyValueStore;
-import dev.insitu.coordinator.log.Rows;
+import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.alertlog.store.Rows;
 import dev.insitu.replication.ReplicatedLog;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package dev.insitu.rules.filters;
 
-import dev.insitu.rules.probability.Count;
-import dev.insitu.rules.probability.Measure;
-import dev.insitu.rules.probability.Threshold;
+import dev.insitu.rules.probability.numbers.Threshold;
+import dev.insitu.rules.probability.totals.Count;
+import dev.insitu.rules.probability.totals.Measure;
 
 /**
  * The least mean μ that a total S can have if it reaches its need n with probability θ. Every

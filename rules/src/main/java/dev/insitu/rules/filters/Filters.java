@@ -4,7 +4,7 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.probability.ImpliedRules;
-import dev.insitu.rules.probability.Measure;
+import dev.insitu.rules.probability.totals.Measure;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;

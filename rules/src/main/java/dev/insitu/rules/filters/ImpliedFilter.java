@@ -10,7 +10,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.ImpliedRules;
-import dev.insitu.rules.probability.Threshold;
+import dev.insitu.rules.probability.numbers.Threshold;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

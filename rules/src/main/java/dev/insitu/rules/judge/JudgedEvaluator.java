@@ -7,7 +7,7 @@ import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Judge;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.rules.probability.PatternEvaluator;
+import dev.insitu.rules.probability.patterns.PatternEvaluator;
 import java.util.BitSet;
 import java.util.List;
 

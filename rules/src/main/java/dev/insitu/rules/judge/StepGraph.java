@@ -4,7 +4,7 @@ import dev.insitu.rules.Exact;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.probability.Condition;
+import dev.insitu.rules.probability.predicates.Condition;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;

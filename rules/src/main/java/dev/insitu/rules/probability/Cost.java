@@ -8,6 +8,12 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.patterns.PermutedSteps;
+import dev.insitu.rules.probability.patterns.UncertainPair;
+import dev.insitu.rules.probability.predicates.Odds;
+import dev.insitu.rules.probability.totals.CheckpointCache;
+import dev.insitu.rules.probability.totals.Demands;
+import dev.insitu.rules.probability.totals.Distribution;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -145,7 +151,7 @@ public final class Cost {
   }
 
   /**
-   * The most memory that the tables for the windows of one {@link EventSeries} take. It doesn't
+   * The most memory that the tables for the windows of one {@code EventSeries} take. It doesn't
    * include some tens of bytes for each event and total.
    */
   public static long windowBytes(Rule rule) {

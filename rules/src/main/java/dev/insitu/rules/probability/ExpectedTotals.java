@@ -7,6 +7,8 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Total;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.predicates.Odds;
+import dev.insitu.rules.probability.predicates.World;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.HashMap;

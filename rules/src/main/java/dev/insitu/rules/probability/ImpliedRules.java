@@ -14,6 +14,7 @@ import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.rules.probability.totals.Count;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;

@@ -1,8 +1,8 @@
 package dev.insitu.rules.syntax;
 
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.probability.CompiledSize;
 import dev.insitu.rules.probability.Cost;
+import dev.insitu.rules.probability.predicates.CompiledSize;
 import java.util.Locale;
 import org.antlr.v4.runtime.ParserRuleContext;
 

@@ -8,7 +8,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Link;
 import dev.insitu.rules.Rule.Step;
 import dev.insitu.rules.probability.Cost;
-import dev.insitu.rules.probability.UncertainPair;
+import dev.insitu.rules.probability.patterns.UncertainPair;
 import dev.insitu.rules.syntax.grammar.RulesParser.DefinitionContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PatternContext;

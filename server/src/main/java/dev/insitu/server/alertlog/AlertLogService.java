@@ -1,16 +1,16 @@
 package dev.insitu.server.alertlog;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
+import dev.insitu.alertlog.records.RecordLog;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Seen;
 import dev.insitu.api.routes.SideThreads;
+import dev.insitu.casework.Casework;
 import dev.insitu.connectors.Webhook;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
-import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.coordinator.alerts.Retention;
-import dev.insitu.coordinator.backup.Casework;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.coordinator.publish.AlertProposer;
+import dev.insitu.coordinator.publish.Retention;
 import dev.insitu.host.DataFormat;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.NodeConfig;

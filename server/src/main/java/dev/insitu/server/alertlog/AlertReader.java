@@ -2,11 +2,11 @@ package dev.insitu.server.alertlog;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
+import dev.insitu.alertlog.records.RecordLog;
 import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.Problem;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
-import dev.insitu.coordinator.alerts.RecordLog;
 import dev.insitu.host.Timers;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.UncheckedIOException;

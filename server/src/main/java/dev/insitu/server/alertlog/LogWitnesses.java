@@ -1,9 +1,9 @@
 package dev.insitu.server.alertlog;
 
-import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.log.Rows;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.records.RecordLog;
+import dev.insitu.alertlog.store.Rows;
+import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;

@@ -1,9 +1,9 @@
 package dev.insitu.server.alertlog;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.records.RecordLog;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Seen;
-import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.message.Command;
 import java.util.Optional;
 import java.util.OptionalLong;

@@ -1,7 +1,7 @@
 package dev.insitu.server.alertlog;
 
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;

@@ -2,8 +2,8 @@ package dev.insitu.server.alertlog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.insitu.coordinator.log.KeyValueStore;
-import dev.insitu.coordinator.log.Rows;
+import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.alertlog.store.Rows;
 import dev.insitu.host.Folders;
 import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.replication.disk.FileScrubber;

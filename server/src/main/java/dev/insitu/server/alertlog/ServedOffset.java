@@ -1,7 +1,7 @@
 package dev.insitu.server.alertlog;
 
-import dev.insitu.coordinator.alerts.RecordLog;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.records.RecordLog;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message.LogMark;
 import java.util.Optional;

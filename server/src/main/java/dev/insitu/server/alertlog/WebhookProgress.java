@@ -1,8 +1,8 @@
 package dev.insitu.server.alertlog;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.handlers.WebhookHandler;
 import dev.insitu.connectors.Webhook;
-import dev.insitu.coordinator.alerts.WebhookHandler;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.util.List;

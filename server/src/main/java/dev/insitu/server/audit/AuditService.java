@@ -1,11 +1,11 @@
 package dev.insitu.server.audit;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.change.AuditTrail;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.AuditApi;
 import dev.insitu.api.routes.SideThreads;
-import dev.insitu.coordinator.audit.AuditTrail;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

@@ -1,5 +1,6 @@
 package dev.insitu.server.backup;
 
+import dev.insitu.alertlog.LostList;
 import dev.insitu.api.backup.BackupWriter;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.HttpLimits;
@@ -7,9 +8,8 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.BackupsApi;
 import dev.insitu.api.routes.SideThreads;
-import dev.insitu.coordinator.backup.BackupPieces;
-import dev.insitu.coordinator.backup.RestorePlanner;
-import dev.insitu.coordinator.list.LostList;
+import dev.insitu.casework.backup.BackupPieces;
+import dev.insitu.casework.backup.RestorePlanner;
 import dev.insitu.host.Build;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.clock.Time;

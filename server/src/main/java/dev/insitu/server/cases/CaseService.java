@@ -1,5 +1,8 @@
 package dev.insitu.server.cases;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.list.ListRows;
+import dev.insitu.alertlog.owed.GapHandler;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
@@ -7,12 +10,9 @@ import dev.insitu.api.routes.CaseJson;
 import dev.insitu.api.routes.CasesApi;
 import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.SideThreads;
-import dev.insitu.coordinator.cases.CaseHandler;
-import dev.insitu.coordinator.cases.CaseRows;
-import dev.insitu.coordinator.cases.CaseSearch;
-import dev.insitu.coordinator.gaps.GapHandler;
-import dev.insitu.coordinator.list.ListRows;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.casework.cases.CaseHandler;
+import dev.insitu.casework.cases.CaseRows;
+import dev.insitu.casework.cases.CaseSearch;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;

@@ -1,11 +1,11 @@
 package dev.insitu.server.change;
 
 import com.google.protobuf.ByteString;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.RecoveryGate;
+import dev.insitu.alertlog.change.ChangeHandler;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.ChangeRequest;
-import dev.insitu.coordinator.change.ChangeHandler;
-import dev.insitu.coordinator.change.RecoveryGate;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

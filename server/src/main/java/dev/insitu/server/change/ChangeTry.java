@@ -1,9 +1,9 @@
 package dev.insitu.server.change;
 
 import com.google.protobuf.ByteString;
+import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;

@@ -2,13 +2,13 @@ package dev.insitu.server.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.analysis.backtest.Backtest;
+import dev.insitu.analysis.backtest.BacktestReport;
+import dev.insitu.analysis.backtest.BacktestSpec;
+import dev.insitu.analysis.backtest.ListedAlerts;
+import dev.insitu.analysis.backtest.TableMemory;
 import dev.insitu.api.routes.BacktestsApi;
 import dev.insitu.api.routes.BacktestsApi.State;
-import dev.insitu.coordinator.backtest.Backtest;
-import dev.insitu.coordinator.backtest.BacktestReport;
-import dev.insitu.coordinator.backtest.BacktestSpec;
-import dev.insitu.coordinator.backtest.ListedAlerts;
-import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.proto.BacktestTask;
 import java.security.SecureRandom;

@@ -1,12 +1,12 @@
 package dev.insitu.server.coordinator;
 
 import com.alipay.sofa.jraft.Status;
+import dev.insitu.analysis.backtest.BacktestSpec;
+import dev.insitu.analysis.backtest.TableMemory;
+import dev.insitu.analysis.backtest.TaskCourier;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.BacktestsApi;
 import dev.insitu.api.routes.SideThreads;
-import dev.insitu.coordinator.backtest.BacktestSpec;
-import dev.insitu.coordinator.backtest.TaskCourier;
-import dev.insitu.coordinator.memory.TableMemory;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.proto.BacktestTask;

@@ -1,9 +1,9 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.alertlog.catalog.RuleSet;
 import dev.insitu.coordinator.Coordinator;
-import dev.insitu.coordinator.catalog.RuleSet;
-import dev.insitu.coordinator.ingress.Progress;
-import dev.insitu.coordinator.memory.MemoryBudget;
+import dev.insitu.coordinator.dispatch.Progress;
+import dev.insitu.coordinator.work.MemoryBudget;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.rules.Shadow;

@@ -1,8 +1,8 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Overview;
 import dev.insitu.rules.WorkBudget;
 import io.prometheus.metrics.core.metrics.CounterWithCallback;

@@ -1,6 +1,6 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.coordinator.ingress.Progress;
+import dev.insitu.coordinator.dispatch.Progress;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.Command;

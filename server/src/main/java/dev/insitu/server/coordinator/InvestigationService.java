@@ -1,9 +1,9 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.analysis.investigation.EventSearch;
+import dev.insitu.analysis.investigation.Findings;
+import dev.insitu.analysis.investigation.Investigator;
 import dev.insitu.api.http.Problem;
-import dev.insitu.coordinator.investigation.EventSearch;
-import dev.insitu.coordinator.investigation.Findings;
-import dev.insitu.coordinator.investigation.Investigator;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeRuntime;

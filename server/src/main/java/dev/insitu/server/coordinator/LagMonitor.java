@@ -1,11 +1,11 @@
 package dev.insitu.server.coordinator;
 
 import dev.insitu.api.health.LagText;
-import dev.insitu.coordinator.ingress.Progress;
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.shard.ShardStats;
-import dev.insitu.coordinator.shard.Wait;
+import dev.insitu.coordinator.dispatch.Progress;
+import dev.insitu.coordinator.work.ShardStats;
+import dev.insitu.coordinator.work.Wait;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.core.metrics.Histogram;

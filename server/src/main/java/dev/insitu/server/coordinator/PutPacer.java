@@ -1,9 +1,9 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.alertlog.catalog.HeldRules;
 import dev.insitu.api.http.Problem;
-import dev.insitu.coordinator.catalog.HeldRules;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.probability.CompiledSize;
+import dev.insitu.rules.probability.predicates.CompiledSize;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.stream.Collectors;

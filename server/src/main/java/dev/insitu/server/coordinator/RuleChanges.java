@@ -2,6 +2,13 @@ package dev.insitu.server.coordinator;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.catalog.CapturedWords;
+import dev.insitu.alertlog.catalog.NamedRule;
+import dev.insitu.alertlog.catalog.PreparationLimit;
+import dev.insitu.alertlog.catalog.RuleSet;
+import dev.insitu.alertlog.catalog.RuleVersion;
+import dev.insitu.alertlog.catalog.StreamLimit;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Precondition;
 import dev.insitu.api.http.Problem;
@@ -9,13 +16,6 @@ import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.CoordinatorApi.Asked;
 import dev.insitu.api.routes.CoordinatorApi.Deletion;
-import dev.insitu.coordinator.catalog.CapturedWords;
-import dev.insitu.coordinator.catalog.NamedRule;
-import dev.insitu.coordinator.catalog.PreparationLimit;
-import dev.insitu.coordinator.catalog.RuleSet;
-import dev.insitu.coordinator.catalog.RuleVersion;
-import dev.insitu.coordinator.catalog.StreamLimit;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;

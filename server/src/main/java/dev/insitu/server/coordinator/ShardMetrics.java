@@ -1,7 +1,7 @@
 package dev.insitu.server.coordinator;
 
 import dev.insitu.coordinator.Coordinator;
-import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.server.runtime.NodeMetrics;
 import java.util.function.ToLongFunction;

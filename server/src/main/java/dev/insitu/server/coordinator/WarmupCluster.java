@@ -2,15 +2,15 @@ package dev.insitu.server.coordinator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.casework.Casework;
 import dev.insitu.coordinator.Coordinator;
-import dev.insitu.coordinator.backup.Casework;
-import dev.insitu.coordinator.catalog.CatalogSigner;
+import dev.insitu.coordinator.gateway.CatalogSigner;
 import dev.insitu.coordinator.liveness.LivenessTracker;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.AlertProposer;
-import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.coordinator.memory.MemoryBudget;
-import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.coordinator.publish.AlertProposer;
+import dev.insitu.coordinator.work.MemoryBudget;
+import dev.insitu.coordinator.work.Workers;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.link.LinkDecoder;

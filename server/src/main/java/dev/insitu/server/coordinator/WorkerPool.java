@@ -1,9 +1,9 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.coordinator.liveness.Timeouts;
-import dev.insitu.coordinator.memory.TableMemory;
-import dev.insitu.coordinator.shard.WorkClass;
-import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.analysis.backtest.TableMemory;
+import dev.insitu.coordinator.work.WorkClass;
+import dev.insitu.coordinator.work.Workers;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.rules.WorkBudget;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.ArrayDeque;

@@ -1,7 +1,7 @@
 package dev.insitu.server.identity;
 
 import com.google.protobuf.ByteString;
-import dev.insitu.coordinator.audit.TokenFacts;
+import dev.insitu.alertlog.change.TokenFacts;
 import dev.insitu.host.config.Digests;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Protos;

@@ -2,13 +2,13 @@ package dev.insitu.server.identity;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.change.TokenFacts;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.TokensApi;
-import dev.insitu.coordinator.audit.TokenFacts;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Right;
 import dev.insitu.host.config.Tokens;
 import dev.insitu.protocol.codec.CommandCodec;

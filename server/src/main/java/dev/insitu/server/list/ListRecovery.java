@@ -3,10 +3,10 @@ package dev.insitu.server.list;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
 import com.google.protobuf.ByteString;
-import dev.insitu.coordinator.list.ListHandler;
-import dev.insitu.coordinator.list.ListRows;
-import dev.insitu.coordinator.list.LostList;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.LostList;
+import dev.insitu.alertlog.list.ListHandler;
+import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.host.Timers;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;

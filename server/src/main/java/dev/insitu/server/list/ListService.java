@@ -1,15 +1,15 @@
 package dev.insitu.server.list;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.LostList;
+import dev.insitu.alertlog.catalog.RuleVersion;
+import dev.insitu.alertlog.list.ListHandler;
+import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.ListsApi;
-import dev.insitu.coordinator.catalog.RuleVersion;
-import dev.insitu.coordinator.list.ListHandler;
-import dev.insitu.coordinator.list.ListRows;
-import dev.insitu.coordinator.list.LostList;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;

@@ -1,7 +1,7 @@
 package dev.insitu.server.list;
 
+import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.api.http.Problem;
-import dev.insitu.coordinator.list.ListHandler;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.Changes;
 import java.io.Closeable;

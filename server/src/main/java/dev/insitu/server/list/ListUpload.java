@@ -1,12 +1,12 @@
 package dev.insitu.server.list;
 
 import com.google.protobuf.ByteString;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.list.ListHandler;
+import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.ChangeRequest;
-import dev.insitu.coordinator.list.ListHandler;
-import dev.insitu.coordinator.list.ListRows;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
 import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.clock.Time;

@@ -1,6 +1,6 @@
 package dev.insitu.server.list;
 
-import dev.insitu.coordinator.list.LostList;
+import dev.insitu.alertlog.LostList;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.ListPage;

@@ -2,8 +2,8 @@ package dev.insitu.server.alertlog;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.backup.Casework;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.casework.Casework;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;

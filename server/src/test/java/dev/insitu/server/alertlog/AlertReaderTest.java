@@ -3,12 +3,12 @@ package dev.insitu.server.alertlog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
+import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.api.http.Problem;
-import dev.insitu.coordinator.alerts.AlertFilter;
-import dev.insitu.coordinator.alerts.AlertPage;
-import dev.insitu.coordinator.backup.Casework;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.casework.Casework;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

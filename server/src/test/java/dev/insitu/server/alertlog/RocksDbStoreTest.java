@@ -3,11 +3,11 @@ package dev.insitu.server.alertlog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.insitu.coordinator.log.InMemoryStore;
-import dev.insitu.coordinator.log.KeyValueStore;
-import dev.insitu.coordinator.log.KeyValueStore.Batch;
-import dev.insitu.coordinator.log.KeyValueStore.Table;
-import dev.insitu.coordinator.log.Rows;
+import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.alertlog.store.KeyValueStore.Batch;
+import dev.insitu.alertlog.store.KeyValueStore.Table;
+import dev.insitu.alertlog.store.Rows;
 import dev.insitu.host.Folders;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -2,7 +2,7 @@ package dev.insitu.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.protocol.message.Overview;
 import dev.insitu.rules.WorkBudget;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

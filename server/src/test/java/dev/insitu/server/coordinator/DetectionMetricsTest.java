@@ -2,7 +2,7 @@ package dev.insitu.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.ingress.Progress;
+import dev.insitu.coordinator.dispatch.Progress;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.server.runtime.NodeMetrics;
 import java.util.List;

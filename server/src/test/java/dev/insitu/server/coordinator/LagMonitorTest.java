@@ -2,10 +2,10 @@ package dev.insitu.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.ingress.Progress;
-import dev.insitu.coordinator.shard.OwedWork;
-import dev.insitu.coordinator.shard.ShardStats;
-import dev.insitu.coordinator.shard.Wait;
+import dev.insitu.coordinator.dispatch.Progress;
+import dev.insitu.coordinator.work.OwedWork;
+import dev.insitu.coordinator.work.ShardStats;
+import dev.insitu.coordinator.work.Wait;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;

@@ -4,7 +4,7 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.insitu.coordinator.catalog.HeldRules;
+import dev.insitu.alertlog.catalog.HeldRules;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;

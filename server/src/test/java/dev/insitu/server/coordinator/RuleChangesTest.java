@@ -3,10 +3,10 @@ package dev.insitu.server.coordinator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.api.http.Problem;
-import dev.insitu.coordinator.backup.Casework;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.casework.Casework;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;

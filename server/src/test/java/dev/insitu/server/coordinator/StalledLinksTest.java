@@ -2,12 +2,12 @@ package dev.insitu.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.host.config.DeploymentFolder;
 import dev.insitu.host.config.Endpoints;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.host.config.PortBlocks;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.nio.file.Files;

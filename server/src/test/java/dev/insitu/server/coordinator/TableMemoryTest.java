@@ -2,7 +2,7 @@ package dev.insitu.server.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.shard.Workers;
+import dev.insitu.coordinator.work.Workers;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.testing.KnownBug;
 import java.util.concurrent.CompletableFuture;

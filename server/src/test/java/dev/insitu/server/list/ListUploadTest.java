@@ -2,10 +2,10 @@ package dev.insitu.server.list;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.backup.Casework;
-import dev.insitu.coordinator.list.ListRows;
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.list.ListRows;
+import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.casework.Casework;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;

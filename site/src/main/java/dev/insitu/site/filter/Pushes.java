@@ -2,7 +2,7 @@ package dev.insitu.site.filter;
 
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Projection;
-import dev.insitu.rules.probability.PatternEvidence;
+import dev.insitu.rules.probability.patterns.PatternEvidence;
 import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;

@@ -3,7 +3,7 @@ package dev.insitu.lab.promises.clocks;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.insitu.coordinator.catalog.NamedRule;
+import dev.insitu.alertlog.catalog.NamedRule;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;

@@ -2,7 +2,7 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.alertlog.RuleStatus;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;

@@ -2,8 +2,8 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.shard.PieceLimits;
-import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.work.PieceLimits;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.lab.simulator.Machine;

@@ -2,7 +2,7 @@ package dev.insitu.lab.promises.deadline;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.clock.Time;

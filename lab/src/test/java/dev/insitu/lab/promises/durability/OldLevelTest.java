@@ -2,8 +2,8 @@ package dev.insitu.lab.promises.durability;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.log.AlertLogStateMachine;
-import dev.insitu.coordinator.log.InMemoryStore;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;

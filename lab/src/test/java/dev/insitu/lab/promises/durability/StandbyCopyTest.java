@@ -4,12 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.coordinator.copy.Holdings;
-import dev.insitu.coordinator.ingress.Sieve;
-import dev.insitu.coordinator.ingress.SiteStream;
-import dev.insitu.coordinator.shard.LaneState;
-import dev.insitu.coordinator.shard.PieceLimits;
-import dev.insitu.coordinator.shard.ShardBatch;
+import dev.insitu.coordinator.dispatch.Sieve;
+import dev.insitu.coordinator.dispatch.SiteStream;
+import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.state.KeyState;
+import dev.insitu.coordinator.work.PieceLimits;
+import dev.insitu.coordinator.work.ShardBatch;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;

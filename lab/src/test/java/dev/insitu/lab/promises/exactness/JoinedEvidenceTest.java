@@ -2,7 +2,7 @@ package dev.insitu.lab.promises.exactness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.alerts.Evidence;
+import dev.insitu.alertlog.records.Evidence;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

@@ -2,7 +2,7 @@ package dev.insitu.lab.promises.exactness;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;

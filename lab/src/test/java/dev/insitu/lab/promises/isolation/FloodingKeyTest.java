@@ -3,8 +3,8 @@ package dev.insitu.lab.promises.isolation;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.insitu.coordinator.shard.ShardStats;
 import dev.insitu.coordinator.state.PageStore;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.lab.promises.GatewayStage;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;

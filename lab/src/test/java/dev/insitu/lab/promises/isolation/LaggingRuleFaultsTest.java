@@ -2,8 +2,8 @@ package dev.insitu.lab.promises.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.catalog.RuleStatus;
-import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.alertlog.RuleStatus;
+import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;

@@ -2,7 +2,7 @@ package dev.insitu.lab.promises.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.message.Command;
 import java.util.ArrayList;

@@ -2,9 +2,9 @@ package dev.insitu.lab.promises.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.ListUploads;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Message;
 import java.util.HashMap;
 import java.util.List;

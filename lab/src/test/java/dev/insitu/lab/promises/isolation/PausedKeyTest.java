@@ -2,10 +2,10 @@ package dev.insitu.lab.promises.isolation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.state.PageStore;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.site.lane.FloodLimits;

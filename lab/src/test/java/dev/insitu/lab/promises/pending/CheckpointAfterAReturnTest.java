@@ -2,7 +2,7 @@ package dev.insitu.lab.promises.pending;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.shard.PieceLimits;
+import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.catalog.Plan;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;

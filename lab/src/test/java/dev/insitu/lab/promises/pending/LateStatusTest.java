@@ -2,9 +2,9 @@ package dev.insitu.lab.promises.pending;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.catalog.RuleStatus;
-import dev.insitu.coordinator.shard.PieceLimits;
-import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.alertlog.RuleStatus;
+import dev.insitu.coordinator.work.PieceLimits;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;

@@ -2,10 +2,10 @@ package dev.insitu.lab.promises.pending;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.alertlog.RuleStatus;
 import dev.insitu.coordinator.Coordinator;
-import dev.insitu.coordinator.catalog.RuleStatus;
-import dev.insitu.coordinator.shard.ShardStats;
-import dev.insitu.coordinator.shard.Wait;
+import dev.insitu.coordinator.work.ShardStats;
+import dev.insitu.coordinator.work.Wait;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.lab.simulator.Machine;

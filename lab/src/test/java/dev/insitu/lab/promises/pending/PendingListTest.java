@@ -2,7 +2,7 @@ package dev.insitu.lab.promises.pending;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.pending.PendingRows;
+import dev.insitu.alertlog.owed.PendingRows;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;

@@ -3,7 +3,7 @@ package dev.insitu.lab.promises.pending;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.insitu.coordinator.shard.ShardStats;
+import dev.insitu.coordinator.work.ShardStats;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.catalog.Plan;

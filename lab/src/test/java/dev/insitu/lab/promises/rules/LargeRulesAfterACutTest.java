@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.rules.probability.CompiledSize;
+import dev.insitu.rules.probability.predicates.CompiledSize;
 import dev.insitu.site.Site;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -3,10 +3,10 @@ package dev.insitu.lab.promises.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.insitu.coordinator.catalog.NamedRule;
-import dev.insitu.coordinator.catalog.RuleStatus;
-import dev.insitu.coordinator.catalog.RuleStatus.State;
-import dev.insitu.coordinator.catalog.RuleVersion;
+import dev.insitu.alertlog.RuleStatus;
+import dev.insitu.alertlog.RuleStatus.State;
+import dev.insitu.alertlog.catalog.NamedRule;
+import dev.insitu.alertlog.catalog.RuleVersion;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;

@@ -2,8 +2,8 @@ package dev.insitu.lab.promises.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.coordinator.catalog.NamedRule;
-import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.alertlog.RuleStatus;
+import dev.insitu.alertlog.catalog.NamedRule;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.lab.simulator.World;

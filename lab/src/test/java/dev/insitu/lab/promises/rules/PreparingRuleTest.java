@@ -3,8 +3,8 @@ package dev.insitu.lab.promises.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
-import dev.insitu.coordinator.catalog.RuleStatus;
-import dev.insitu.coordinator.catalog.RuleStatus.State;
+import dev.insitu.alertlog.RuleStatus;
+import dev.insitu.alertlog.RuleStatus.State;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

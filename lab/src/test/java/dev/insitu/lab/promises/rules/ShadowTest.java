@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.insitu.coordinator.alerts.AlertFilter;
+import dev.insitu.alertlog.records.AlertFilter;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;

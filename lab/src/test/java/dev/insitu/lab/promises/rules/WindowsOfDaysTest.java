@@ -3,7 +3,7 @@ package dev.insitu.lab.promises.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
-import dev.insitu.coordinator.catalog.RuleStatus;
+import dev.insitu.alertlog.RuleStatus;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;

@@ -1,0 +1,93 @@
+package dev.insitu.alertlog.catalog;
+
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.RuleStamp;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Decides, name by name, whether a rule of this log or that of a lost catalog holds. The later
+ * change wins, and a deletion is a change.
+ *
+ * @param isNewest whether the lost catalog was changed after every other that this log has taken
+ *     back. It then also gives the rules that come from files and were never changed.
+ */
+record CatalogMerge(
+    Message.Catalog own, Map<String, RuleStamp> ownStamps, Message.Catalog lost, boolean isNewest) {
+  /** Twice as many names as a cluster may have rules. */
+  static final int MOST_STAMPS = 2 * HeldRules.MAX_IN_FORCE;
+
+  /**
+   * The stamps that a catalog carries: the latest, which come last and with the oldest at the end,
+   * and any older ones of these names.
+   */
+  static List<RuleStamp> carried(Map<String, RuleStamp> stamps, Set<String> names) {
+    List<RuleStamp> all =
+        stamps.values().stream()
+            .sorted(Comparator.comparingLong(RuleStamp::getRequestedMs).reversed())
+            .toList();
+    return Stream.concat(
+            all.stream().skip(MOST_STAMPS).filter(stamp -> names.contains(stamp.getName())),
+            all.stream().limit(MOST_STAMPS))
+        .toList();
+  }
+
+  /** The lost catalog's changes that this log lacks. */
+  List<RuleStamp> laterStamps() {
+    return lost.extras().getStampsList().stream()
+        .filter(stamp -> stamp.getRequestedMs() > ownMs(stamp.getName()))
+        .toList();
+  }
+
+  boolean bringsLaterChange() {
+    return !laterStamps().isEmpty();
+  }
+
+  /**
+   * If this log's form of a rule wins, the instant after which the lost catalog lacks its changes.
+   *
+   * @param showsLaterChange whether the lost lanes show a change since this log's last one
+   */
+  OptionalLong lacksChangesAfter(String name, boolean showsLaterChange) {
+    long ownMs = ownMs(name);
+    if (!lost.level().allows(FeatureLevel.V9)) {
+      // It has no stamps. If its log began with an old catalog of this one, it lacks what followed.
+      long knownMs = own.beganMs() <= lost.recoveredMs() ? lost.recoveredMs() : lost.changedMs();
+      return ownMs > lost.changedMs()
+          ? OptionalLong.of(lost.changedMs())
+          : ownMs > knownMs && !showsLaterChange ? OptionalLong.of(knownMs) : OptionalLong.empty();
+    }
+    RuleStamp theirs = lostStamp(name);
+    boolean neverChanged = Math.max(ownMs, theirs.getRequestedMs()) == Time.MIN_TIME;
+    return ownMs > theirs.getRequestedMs() || (neverChanged && !isNewest)
+        ? OptionalLong.of(theirs.getChangedMs())
+        : OptionalLong.empty();
+  }
+
+  private long ownMs(String name) {
+    RuleStamp stamp = ownStamps.get(name);
+    return stamp == null ? Time.MIN_TIME : stamp.getRequestedMs();
+  }
+
+  /** A name that a full list lacks may have been changed as late as the list's oldest. */
+  RuleStamp lostStamp(String name) {
+    List<RuleStamp> stamps = lost.extras().getStampsList();
+    return stamps.stream()
+        .filter(stamp -> stamp.getName().equals(name))
+        .findAny()
+        .orElseGet(
+            () ->
+                stamps.size() >= MOST_STAMPS
+                    ? stamps.get(stamps.size() - 1)
+                    : RuleStamp.newBuilder()
+                        .setRequestedMs(Time.MIN_TIME)
+                        .setChangedMs(Time.MIN_TIME)
+                        .build());
+  }
+}

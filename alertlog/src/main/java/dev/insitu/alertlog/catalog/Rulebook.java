@@ -1,0 +1,450 @@
+package dev.insitu.alertlog.catalog;
+
+import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.protocol.catalog.LaneSpec;
+import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.Plain;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.CatalogExtras;
+import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.protocol.proto.SiteRemoval;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.RuleException;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.rules.Script;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import java.util.zip.CRC32C;
+
+/**
+ * The cluster's streams, its rules and the lanes that filter for them, as the replicated log has
+ * them. It depends on nothing but its commands.
+ */
+public final class Rulebook {
+  /** Time for an activation to reach the other coordinators before it takes effect. */
+  public static final long NOTICE_MS = 1_000;
+
+  private final Map<String, Schema> streams = new LinkedHashMap<>();
+
+  private final RuleHistory history;
+  private final LaneTable lanes = new LaneTable();
+
+  private final RuleTable rules;
+
+  private Plan plan = Plan.ADAPTIVE;
+  private Message.Catalog catalog = Message.Catalog.NONE;
+  private CatalogExtras extras = CatalogExtras.getDefaultInstance();
+  private FoundingVotes votes = FoundingVotes.NONE;
+
+  private long foundedMs;
+
+  /** A site's catalog is taken back only if it was changed after this. */
+  private long recoveredThroughMs = Time.MIN_TIME;
+
+  private OptionalLong lossFoundMs = OptionalLong.empty();
+
+  /** Starts from what the store holds. */
+  public Rulebook(KeyValueStore store) {
+    history = new RuleHistory(store);
+    rules =
+        new RuleTable(history, lanes, this::parse, () -> plan, this::level, this::sureFoundedMs);
+    StoredRulebook.read(store, history).ifPresent(this::restore);
+  }
+
+  /** A log that was lost may have been founded again, long after the sites began to save. */
+  private long sureFoundedMs() {
+    return lossFoundMs.isPresent() ? Time.MIN_TIME : foundedMs;
+  }
+
+  private void restore(StoredRulebook stored) {
+    catalog = stored.catalog();
+    extras = catalog.extras();
+    catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
+    lanes.restore(catalog.lanes(), stored.nextMembers(), stored.nextLane());
+    stored.rules().forEach(rules::keep);
+    plan = stored.plan();
+    foundedMs = stored.foundedMs();
+    recoveredThroughMs = stored.recoveredThroughMs();
+    lossFoundMs = stored.lossFoundMs();
+  }
+
+  /** Call it after each command that has changed the catalog. */
+  public void save(KeyValueStore.Batch batch) {
+    history.flush(batch);
+    new StoredRulebook(
+            catalog,
+            List.copyOf(rules.all().values()),
+            lanes.nextMembers(),
+            lanes.nextLane(),
+            plan,
+            foundedMs,
+            recoveredThroughMs,
+            lossFoundMs)
+        .write(batch);
+  }
+
+  /** Call it after a command that has left the catalog as it was. */
+  public void saveHistory(KeyValueStore.Batch batch) {
+    catalog.streams().forEach(stream -> streams.put(stream.name(), stream));
+    history.flush(batch);
+  }
+
+  public void noteAlerted(KeyValueStore.Batch batch, Command.Alert alert) {
+    history.noteAlerted(batch, alert.rule(), alert.version());
+    // An event that is dated ahead puts off no change, since that would then lie in the future.
+    history.noteAnswered(
+        batch, alert.rule(), Math.min(alert.endMs(), alert.asOfMs() + Time.CLOCK_TOLERANCE_MS));
+  }
+
+  public OptionalLong lossFoundMs() {
+    return lossFoundMs;
+  }
+
+  boolean isFounded() {
+    return catalog.version() > 0;
+  }
+
+  public Message.Catalog catalog() {
+    return catalog;
+  }
+
+  /** Whether this version is preparing, or is the current one. */
+  public boolean isRunning(String name, int version) {
+    return rules.named(name).running().stream().anyMatch(running -> running.version() == version);
+  }
+
+  public AnsweredWindows windows() {
+    return new AnsweredWindows(rules, lanes);
+  }
+
+  public VersionChanges versions() {
+    return new VersionChanges(rules, history, this::parse, this::publish);
+  }
+
+  public RuleSet ruleSet() {
+    Map<RuleHistory.VersionId, Long> untilMs =
+        lanes
+            .members()
+            .collect(
+                Collectors.toUnmodifiableMap(
+                    member ->
+                        new RuleHistory.VersionId(rules.ruleOf(member).name(), member.version()),
+                    LaneSpec.Member::untilMs,
+                    Math::max));
+    Map<String, NamedRule> named = rules.all();
+    return new RuleSet(
+        catalog,
+        named,
+        named.values().stream().map(NamedRule::current).filter(Objects::nonNull).toList(),
+        rules.held(),
+        untilMs,
+        history.view(untilMs.keySet()),
+        votes,
+        lossFoundMs);
+  }
+
+  public void found(Command.Found found) {
+    if (isFounded()) {
+      return;
+    }
+    votes = votes.with(found);
+    if (!votes.hasQuorum(found)) {
+      return;
+    }
+    plan = found.plan();
+    setLevel(found.level());
+    foundedMs = found.atMs();
+    found.streams().forEach(stream -> streams.put(stream.name(), stream));
+    found.rules().stream()
+        .flatMap(text -> parse(text).stream())
+        .forEach(rule -> rules.putInForce(rules.enter(rule, Time.MIN_TIME)));
+    // The same files of the same founding come back after the restore of a copy.
+    recoveredThroughMs = -foundedMs - 1;
+    publish(-foundedMs);
+  }
+
+  public void put(Command.PutStream put) {
+    Schema wanted = put.stream();
+    Schema old = streams.get(wanted.name());
+    if (canTake(wanted) && (old == null || !SchemaEvolution.widen(old, wanted).equals(old))) {
+      streams.merge(wanted.name(), wanted, SchemaEvolution::widen);
+      publish(put.atMs());
+    }
+  }
+
+  boolean canTake(Schema wanted) {
+    Schema old = streams.get(wanted.name());
+    return isFounded()
+        && StreamLimit.hasRoom(catalog.streams(), wanted)
+        && (old == null || SchemaEvolution.refusal(old, wanted).isEmpty())
+        && (!level().allows(FeatureLevel.V12)
+            || CapturedWords.refusal(rules.held(), catalog.streams(), wanted).isEmpty());
+  }
+
+  /** Adds a backup's version to the history. */
+  public void remember(SavedRule saved) {
+    history.restored().remember(saved, isRunning(saved.getName(), saved.getVersion()), level());
+  }
+
+  /**
+   * Drops the retired versions that a rule's gap stands for, and returns whether there were any.
+   */
+  public boolean abandon(Command.Gap gap) {
+    Predicate<LaneSpec.Member> covered =
+        member ->
+            member.untilMs() <= gap.untilMs() && rules.ruleOf(member).name().equals(gap.rule());
+    boolean any = lanes.members().anyMatch(covered);
+    if (any) {
+      lanes.remove(covered);
+      publish(catalog.changedMs());
+    }
+    return any;
+  }
+
+  public void refilter(Command.Refilter change) {
+    LaneSpec.Member old = lanes.member(change.lane(), change.rule()).orElse(null);
+    if (old != null
+        && !old.preparing()
+        && old.untilMs() == Time.MAX_TIME
+        && old.fromMs() < change.fromMs()
+        && rules.held().refusal(rules.ruleOf(old), Time.MIN_TIME).isEmpty()) {
+      lanes.change(old::equals, member -> member.endingBy(change.fromMs()));
+      RuleVersion successor = new RuleVersion(rules.ruleOf(old), old.version(), change.fromMs());
+      lanes.add(change.lane(), successor, change.filter(), change.ranges(), false);
+      publish(catalog.changedMs());
+    }
+  }
+
+  /**
+   * Gives every lane a new id. Sites then index and report their events anew, and coordinators
+   * forget what they were told, as they must when a site has forgotten what it said.
+   */
+  public void reopenLanes() {
+    if (isFounded()) {
+      lanes.reopen(lanes.all());
+      publish(catalog.changedMs());
+    }
+  }
+
+  public void raise(FeatureLevel level) {
+    if (isFounded() && !catalog.level().allows(level)) {
+      setLevel(level);
+      publish(catalog.changedMs());
+    }
+  }
+
+  /** The catalog has it only once the command in hand is published. */
+  private FeatureLevel level() {
+    return extras.getLevel() == 0 ? FeatureLevel.V8 : FeatureLevel.of(extras.getLevel());
+  }
+
+  private void setLevel(FeatureLevel level) {
+    if (!level.allows(FeatureLevel.V13)) {
+      lanes.dropGraces();
+    }
+    extras =
+        level == FeatureLevel.V8
+            ? CatalogExtras.getDefaultInstance()
+            : extras.toBuilder().setLevel(level.number()).build();
+  }
+
+  /**
+   * A list has got its first version, which earlier events are tested against too. So the lanes
+   * that test it begin anew.
+   */
+  public void noteFilled(String list) {
+    addFilled(List.of(list));
+    publish(catalog.changedMs());
+  }
+
+  private void addFilled(List<String> lists) {
+    SortedSet<String> filled = new TreeSet<>(extras.getFilledListsList());
+    for (String list : lists) {
+      if (filled.add(list)) {
+        lanes.reopenIf(lane -> rules.listsOf(lane).contains(list));
+      }
+    }
+    extras = extras.toBuilder().clearFilledLists().addAllFilledLists(filled).build();
+  }
+
+  /** Has the catalog tell when sites were removed, unless it knows of earlier instants. */
+  public void noteRemovals(List<SiteRemoval> removals) {
+    CatalogExtras before = extras;
+    addRemovals(removals);
+    if (!extras.equals(before)) {
+      publish(catalog.changedMs());
+    }
+  }
+
+  private void addRemovals(List<SiteRemoval> removals) {
+    if (level().allows(FeatureLevel.V13)) {
+      Map<String, SiteRemoval> first = new TreeMap<>();
+      Stream.concat(extras.getRemovalsList().stream(), removals.stream())
+          .sorted(Comparator.comparingLong(SiteRemoval::getAtMs))
+          .forEach(removal -> first.putIfAbsent(removal.getSite(), removal));
+      extras = extras.toBuilder().clearRemovals().addAllRemovals(first.values()).build();
+    }
+  }
+
+  /** Gives the catalog a new version with the same content. */
+  public void publishAgain() {
+    if (isFounded()) {
+      publish(catalog.changedMs());
+    }
+  }
+
+  /** Drops the members, and then the lanes, whose last window is no longer judged. */
+  public void expire(long nowMs) {
+    long floorMs = nowMs - Time.KEPT_MS;
+    if (lanes.removeEndedBefore(floorMs)) {
+      rules.forgetBefore(floorMs - lanes.longestGraceMs());
+      publish(catalog.changedMs());
+    }
+  }
+
+  /**
+   * Takes back what the log has lost from a site's catalog. Afterwards no lane has the id of one of
+   * that catalog's, so nothing that a site said under it can be taken for something else.
+   *
+   * @param leastVersion the least number for the versions that were put since, unless they have
+   *     alerted
+   */
+  public void recover(Command.Recover recover, int leastVersion) {
+    Message.Catalog lost = recover.catalog();
+    if (!isFounded() || history.readableSince(lost.version()) != Long.MAX_VALUE) {
+      return;
+    }
+    rules.clearParsed();
+    boolean wasEmptied = lossFoundMs.isEmpty() && lost.beganMs() < foundedMs;
+    boolean newest = lost.changedMs() > recoveredThroughMs;
+    // Rules files never overrule the cluster, so all that came from them alone gives way.
+    boolean onlyFiles = newest && catalog.changedMs() == -foundedMs;
+    if (onlyFiles) {
+      streams.clear();
+    }
+    setLevel(onlyFiles ? lost.level() : leastLevel(wasEmptied).max(lost.level()));
+    lost.streams().forEach(stream -> streams.merge(stream.name(), stream, SchemaEvolution::widen));
+    CatalogMerge merge = new CatalogMerge(catalog, history.stamps(), lost, newest);
+    boolean merges = newest || merge.bringsLaterChange();
+    if (merges) {
+      for (LaneSpec lane : lost.lanes()) {
+        for (LaneSpec.Member member : lane.members()) {
+          // A lost version takes its number back, unless the ids of this log's alerts hold that.
+          parse(member.text())
+              .filter(rule -> onlyFiles || !history.hasAlerted(rule.name(), member.version()))
+              .ifPresent(rule -> history.put(rule, member.version()));
+        }
+      }
+    }
+
+    int firstFree = lost.lanes().stream().mapToInt(LaneSpec::id).max().orElse(-1) + 1;
+    lanes.skipTo(firstFree);
+    // Another log that began after this one has used offsets of its own, whatever rules it had.
+    if (merges || lost.beganMs() > catalog.beganMs()) {
+      lossFoundMs = OptionalLong.of(recover.atMs());
+    }
+    if (merges) {
+      recoveredThroughMs = Math.max(recoveredThroughMs, lost.changedMs());
+      rules.rebaseOnto(merge, leastVersion, wasEmptied);
+    } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
+      lanes.reopen(lanes.all());
+    }
+    addFilled(lost.extras().getFilledListsList());
+    addRemovals(lost.extras().getRemovalsList());
+    // The result is only just newer than its parts. Dated now, an old catalog that was taken back
+    // would later overrule the changes that it never knew of.
+    long changedMs = Math.max(lost.changedMs(), onlyFiles ? Time.MIN_TIME : catalog.changedMs());
+    publish(Math.max(catalog.version(), lost.version()), changedMs + 1);
+    history.putReadableSince(lost.version(), catalog.version());
+  }
+
+  /**
+   * An emptied log was founded at the newest level, which the cluster may not have reached.
+   * Whatever clients have put since needs no more than level 10.
+   */
+  private FeatureLevel leastLevel(boolean wasEmptied) {
+    return wasEmptied && catalog.level().allows(FeatureLevel.V12)
+        ? FeatureLevel.V10
+        : catalog.level();
+  }
+
+  /** A rule was checked before it was proposed, but perhaps against streams that were then lost. */
+  private Optional<Rule> parse(String text) {
+    try {
+      Rule rule = Script.parseRule(text, List.copyOf(streams.values()));
+      // Its hidden columns keep their places from now on, unless the command publishes nothing.
+      rule.stream().sources().forEach(stream -> streams.put(stream.name(), stream));
+      return Optional.of(rule);
+    } catch (RuleException unfit) {
+      return Optional.empty();
+    }
+  }
+
+  private void publish(long atMs) {
+    publish(catalog.version(), Math.max(catalog.changedMs(), atMs));
+  }
+
+  private void publish(long afterVersion, long changed) {
+    List<Schema> schemas = List.copyOf(streams.values());
+    List<LaneSpec> specs = lanes.all();
+    rules.trimParsed();
+    if (extras.getLevel() > 0) {
+      extras =
+          extras.toBuilder()
+              .clearStamps()
+              .addAllStamps(
+                  CatalogMerge.carried(
+                      history.stamps(),
+                      level().allows(FeatureLevel.V15) ? rules.all().keySet() : Set.of()))
+              .build();
+    }
+    long wantedMs =
+        rules.all().values().stream().mapToLong(NamedRule::wantedWindowMs).max().orElse(0);
+    long beganMs = lossFoundMs.orElse(foundedMs);
+    ByteWriter content = new ByteWriter();
+    Plain.writeCatalog(
+        content,
+        new Message.Catalog(
+            afterVersion,
+            changed,
+            beganMs,
+            recoveredThroughMs,
+            schemas,
+            specs,
+            wantedMs,
+            "",
+            extras));
+    CRC32C checksum = new CRC32C();
+    checksum.update(content.toByteArray());
+    long count = (afterVersion >>> Integer.SIZE) + 1;
+    catalog =
+        new Message.Catalog(
+            count << Integer.SIZE | checksum.getValue(),
+            changed,
+            beganMs,
+            recoveredThroughMs,
+            schemas,
+            specs,
+            wantedMs,
+            "",
+            extras);
+    history.putReadableSince(catalog.version(), catalog.version());
+  }
+}

@@ -1,0 +1,272 @@
+package dev.insitu.alertlog.handlers;
+
+import dev.insitu.alertlog.catalog.CatalogState;
+import dev.insitu.alertlog.owed.CountedEvents;
+import dev.insitu.alertlog.owed.GapHandler;
+import dev.insitu.alertlog.owed.UnrevisedAlerts;
+import dev.insitu.alertlog.records.AlertPage;
+import dev.insitu.alertlog.records.AlertedEnds;
+import dev.insitu.alertlog.records.AlertedEndsIndex;
+import dev.insitu.alertlog.records.RecordLog;
+import dev.insitu.alertlog.sent.SentLog;
+import dev.insitu.alertlog.sites.HeardHandler;
+import dev.insitu.alertlog.sites.SettledBeats;
+import dev.insitu.alertlog.sites.SiteTable;
+import dev.insitu.alertlog.store.CommandRouter;
+import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.alertlog.store.KeyValueStore.Batch;
+import dev.insitu.alertlog.store.StateHandler;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.SavedRecord;
+import dev.insitu.protocol.proto.SavedRecords;
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Publishes alerts and their revisions. It refuses a second alert for a match, so any number of
+ * coordinators may propose the same one, any number of times.
+ */
+public final class AlertHandler implements StateHandler {
+  /** State that follows from the alerts, and is written together with each. */
+  public interface Listener {
+    /** Takes an alert or a revision that is about to be published at this offset. */
+    void onPublishing(Batch batch, long offset, Command.Alert alert);
+  }
+
+  /** Alerts pay for the sweep of their index as they come, at two rows each. */
+  private static final int ALERTS_PER_SWEEP = 256;
+
+  /** The rows swept with each {@code Settled}, so that an idle log shrinks too. */
+  private static final int IDLE_SWEEP_ROWS = 8192;
+
+  private final Topology topology;
+  private final KeyValueStore store;
+  private final RecordLog records;
+  private final CatalogState catalog;
+  private final SiteTable sites;
+  private final SettledBeats settled;
+  private final HeardHandler heard;
+  private final GapHandler gaps;
+  private final SentLog sent;
+  private final List<Listener> listeners = new ArrayList<>();
+  private final AlertedEndsIndex alerted;
+  private final UnrevisedAlerts unrevised;
+  private final CountedEvents counted;
+
+  public AlertHandler(
+      Topology topology,
+      KeyValueStore store,
+      RecordLog records,
+      CatalogState catalog,
+      SiteTable sites,
+      SettledBeats settled,
+      HeardHandler heard,
+      GapHandler gaps,
+      SentLog sent) {
+    this.topology = topology;
+    this.store = store;
+    this.records = records;
+    this.catalog = catalog;
+    this.sites = sites;
+    this.settled = settled;
+    this.heard = heard;
+    this.gaps = gaps;
+    this.sent = sent;
+    alerted = new AlertedEndsIndex(store);
+    unrevised = new UnrevisedAlerts(store);
+    counted = new CountedEvents(store);
+  }
+
+  public void addListener(Listener listener) {
+    listeners.add(listener);
+  }
+
+  @Override
+  public void register(CommandRouter router) {
+    router.on(Command.Alert.class, this::add);
+    router.on(Command.Counted.class, counted::add);
+    router.on(Command.Trim.class, (batch, trim) -> records.trimBefore(batch, trim.firstOffset()));
+  }
+
+  @Override
+  public void load() {
+    records.load();
+    alerted.load();
+    unrevised.load();
+  }
+
+  @Override
+  public void expire(Batch batch, long horizonMs) {
+    counted.expire(batch, horizonMs);
+    unrevised.expire(batch, horizonMs);
+    sweep(batch, IDLE_SWEEP_ROWS);
+  }
+
+  @Override
+  public void onEntryWritten() {
+    records.publish();
+    unrevised.publish();
+  }
+
+  public UnrevisedAlerts unrevised() {
+    return unrevised;
+  }
+
+  public CountedEvents counted() {
+    return counted;
+  }
+
+  /**
+   * The version that raised an alert, even if it has since been replaced or deleted. It is unknown
+   * if the alert was raised under a history that the log has lost.
+   */
+  public Optional<Rule> ruleOf(Command.Alert alert) {
+    return catalog.ruleSet().history().rule(alert.rule(), alert.version());
+  }
+
+  /** The ends of the key's alerts. It costs one point lookup in the store. */
+  public AlertedEnds alertedEnds(String rule, String key) {
+    return alerted.of(rule, key);
+  }
+
+  /**
+   * Whether the log would take the alert now: its version is known and not superseded, its owner
+   * knows all sites, its window is not pending, and its match is known to have no alert.
+   */
+  public boolean isDue(Command.Alert alert, long readPosition) {
+    return isDue(alert, readPosition, alertedEnds(alert.rule(), alert.key()));
+  }
+
+  private boolean isDue(Command.Alert alert, long readPosition, AlertedEnds ends) {
+    Rule rule = ruleOf(alert).orElse(null);
+    if (rule == null
+        || !sites.knowsAllSites(alert.seats())
+        || alert.endMs() < alerted.completeFromMs()
+        || catalog.ruleSet().isSuperseded(alert)
+        || sent.contradicts(withoutRemovedSites(alert), rule, readPosition)) {
+      return false;
+    }
+    Long near = ends.higher(alert.endMs() - rule.quietMs());
+    return near == null || near - alert.endMs() >= rule.quietMs();
+  }
+
+  /** No window waits for a site that will never return. */
+  private Command.Alert withoutRemovedSites(Command.Alert alert) {
+    return alert.withUnheard(
+        alert.unheard().stream().filter(site -> gaps.removedMs(site) == Time.MAX_TIME).toList());
+  }
+
+  private void add(Batch batch, Command.Alert alert) {
+    if (alert.revision()
+        ? sites.knowsAllSites(alert.seats()) && unrevised.removeIfRevised(batch, alert)
+        : addIfNew(batch, alert)) {
+      Command.Alert record = alert.withSeats(Command.Alert.ANY_SEATS);
+      if (Shadow.isShadow(alert.rule())) {
+        if (isOfLevel12() && !record.unheard().isEmpty()) {
+          unrevised.add(batch, records.shadows().records().written(), record);
+        }
+        // No verdict rests on its evidence.
+        catalog.rulebook().noteAlerted(batch, record);
+        records.append(batch, record);
+      } else {
+        publish(batch, record);
+      }
+    }
+  }
+
+  private boolean addIfNew(Batch batch, Command.Alert alert) {
+    AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
+    if (!isDue(alert, sent.fence(), ends)) {
+      return false;
+    }
+    if (records.written() % ALERTS_PER_SWEEP == 0) {
+      sweep(batch, 2 * ALERTS_PER_SWEEP);
+    }
+    alerted.add(batch, ends, alert.endMs());
+    return true;
+  }
+
+  private void publish(Batch batch, Command.Alert alert) {
+    if (!alert.unheard().isEmpty()) {
+      unrevised.add(batch, records.written(), alert);
+    }
+    sent.format8().onPublished(records.written(), alert);
+    listeners.forEach(listener -> listener.onPublishing(batch, records.written(), alert));
+    catalog.rulebook().noteAlerted(batch, alert);
+    records.append(batch, alert);
+    // A revision may be as of a beat that only its returning site has closed.
+    for (Command.Exhibit exhibit : alert.evidence()) {
+      if (!alert.revision() && !alert.unheard().contains(exhibit.event().site())) {
+        heard.noteHeard(batch, exhibit.event().site(), topology.beatOf(alert.asOfMs()));
+      }
+    }
+  }
+
+  /**
+   * Takes those of a backup's records whose offsets are vacant, and whose matches have no alert.
+   */
+  public void restore(Batch batch, SavedRecords saved) {
+    RecordLog log = records.of(saved.getShadow());
+    Map<List<String>, AlertedEnds> changed = new HashMap<>();
+    List<AlertPage.Item> items = new ArrayList<>();
+    long last = -1;
+    for (SavedRecord one :
+        saved.getRecordsList().stream()
+            .sorted(Comparator.comparingLong(SavedRecord::getOffset))
+            .toList()) {
+      if (one.getOffset() == last || !log.isVacant(one.getOffset())) {
+        continue;
+      }
+      last = one.getOffset();
+      Command.Published record = RecordLog.decode(one);
+      if (record instanceof Command.Alert alert && !alert.revision()) {
+        AlertedEnds stored = alertedEnds(alert.rule(), alert.key());
+        if (stored.contains(alert.endMs())) {
+          continue;
+        }
+        List<String> name = List.of(alert.rule(), alert.key());
+        changed.put(name, alerted.add(batch, changed.getOrDefault(name, stored), alert.endMs()));
+      }
+      items.add(new AlertPage.Item(last, record));
+    }
+    if (saved.getShadow()) {
+      records.shadows().change(batch, (shadows, own) -> shadows.restore(own, items));
+    } else {
+      records.restore(batch, items);
+    }
+    if (isOfLevel12()) {
+      unrevised.restore(batch, items, this::mayBeRevised);
+    }
+  }
+
+  private boolean isOfLevel12() {
+    return catalog.ruleSet().catalog().level().allows(FeatureLevel.V12);
+  }
+
+  /** The sites have the events only of this cluster's alerts, and only of recent ones. */
+  private boolean mayBeRevised(Command.Alert restored) {
+    return restored.endMs() >= settled.horizonMs()
+        && catalog.ruleSet().history().restored().namesakeOf(restored).isEmpty();
+  }
+
+  private void sweep(Batch batch, int rows) {
+    Map<String, Long> reachMs = new HashMap<>();
+    alerted.sweep(
+        batch,
+        rows,
+        // The index is complete for all rules alike, and any may be given a long SETTLE.
+        settled.horizonMs()
+            - (catalog.ruleSet().catalog().level().allows(FeatureLevel.V13) ? Time.LATEST_MS : 0),
+        rule ->
+            reachMs.computeIfAbsent(rule, name -> catalog.ruleSet().history().of(name).reachMs()));
+  }
+}

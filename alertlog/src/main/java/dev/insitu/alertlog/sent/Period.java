@@ -1,0 +1,36 @@
+package dev.insitu.alertlog.sent;
+
+import java.util.List;
+import java.util.stream.LongStream;
+
+/** A stretch of event time whose rows are indexed together, and expire with one write. */
+public record Period(int bits, long number) implements Comparable<Period> {
+  /** About four minutes, and about nine hours for the events that are kept long. */
+  static final int SHORT_BITS = 18;
+
+  static final int LONG_BITS = 25;
+
+  static Period at(int bits, long timeMs) {
+    return new Period(bits, timeMs >> bits);
+  }
+
+  static List<Period> meeting(int bits, long firstMs, long lastMs) {
+    return LongStream.rangeClosed(firstMs >> bits, lastMs >> bits)
+        .mapToObj(number -> new Period(bits, number))
+        .toList();
+  }
+
+  long firstMs() {
+    return number << bits;
+  }
+
+  long lastMs() {
+    return ((number + 1) << bits) - 1;
+  }
+
+  @Override
+  public int compareTo(Period other) {
+    int byEnd = Long.compare(lastMs(), other.lastMs());
+    return byEnd != 0 ? byEnd : Integer.compare(bits, other.bits);
+  }
+}

@@ -1,0 +1,350 @@
+package dev.insitu.alertlog.sent;
+
+import static dev.insitu.alertlog.store.KeyValueStore.Table.MARKS;
+import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
+
+import dev.insitu.alertlog.catalog.CatalogState;
+import dev.insitu.alertlog.records.RecordLog;
+import dev.insitu.alertlog.store.CommandRouter;
+import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.alertlog.store.KeyValueStore.Batch;
+import dev.insitu.alertlog.store.Rows;
+import dev.insitu.alertlog.store.StateHandler;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.SentCommands.Block;
+import dev.insitu.protocol.message.SentCommands.Mark;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
+import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Rule;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The alert log's record of what the sites have sent. Any thread may read it.
+ *
+ * <p>A {@link Block} becomes a few rows for each of its sites and {@link Period}s. Writing reads
+ * nothing, and a site's rows are read only while it is unheard.
+ */
+public final class SentLog implements StateHandler {
+  /** The events of a lane with a longer window are kept long. */
+  public static final long LONGEST_SHORT_WINDOW_MS = Time.SURE_WINDOW_MS;
+
+  /** It sorts after the rows of {@link Format8Rows}, which share the table. */
+  private static final byte[] PREFIX = {(byte) 0xF0};
+
+  /** A row is decoded whole for each of its keys, so a busy site's beat takes several. */
+  private static final int EVENTS_PER_ROW = 8;
+
+  private static final byte[] POSITION_ROW = Rows.of("position of blocks");
+
+  /** What one site has sent of one period. */
+  public record Shelf(Period period, String site) {}
+
+  /** A row's key in the store, and what it holds. */
+  static final class Row {
+    final byte[] key;
+    final Block block;
+
+    /** Whether 0.1.0 wrote it, which marked an event only for the rules of its lane and time. */
+    final boolean lacksEvents;
+
+    Row(byte[] key, Block block, boolean lacksEvents) {
+      this.lacksEvents = lacksEvents;
+      this.key = key;
+      this.block = block;
+    }
+  }
+
+  public final SentIndex index = new SentIndex(this);
+  public final Overlaps overlaps;
+  private final Format8Rows format8;
+  private final PushedSlots pushedSlots;
+  private final KeyValueStore store;
+  private final CatalogState catalog;
+  private final LongSupplier appliedIndex;
+  private volatile NavigableSet<Period> periods = new ConcurrentSkipListSet<>();
+
+  /** By site, the position of its last block, unless that is from before the last load. */
+  private final Map<String, Long> lastPositions = new ConcurrentHashMap<>();
+
+  /** What the command that is being applied has written. */
+  private final List<Map.Entry<Shelf, Row>> written = new ArrayList<>();
+
+  private volatile long loadedPosition;
+  private volatile long readablePosition;
+  private long position;
+  private volatile Consumer<Block> listener = block -> {};
+
+  // The last fence, which holds for the entry after this one.
+  private long fence;
+  private long fencedAfterIndex;
+
+  public SentLog(
+      KeyValueStore store, RecordLog records, CatalogState catalog, LongSupplier appliedIndex) {
+    this.store = store;
+    this.catalog = catalog;
+    this.appliedIndex = appliedIndex;
+    this.pushedSlots = new PushedSlots(catalog);
+    this.overlaps = new Overlaps(catalog);
+    this.format8 = new Format8Rows(store, records, catalog, overlaps, this::noteWritten);
+  }
+
+  @Override
+  public void register(CommandRouter router) {
+    router.on(Block.class, this::add);
+    router.on(Command.Fence.class, this::setFence);
+    router.on(Command.Sent.class, format8::add);
+    router.on(Command.Known.class, format8::add);
+  }
+
+  /** It is told of each block as that is applied, on the log's thread. */
+  public void setListener(Consumer<Block> later) {
+    listener = later;
+  }
+
+  /** Whether the log may have taken a block of the site after it had this {@link #position}. */
+  public boolean hasBlockAfter(String site, long earlierPosition) {
+    return lastPositions.getOrDefault(site, loadedPosition) > earlierPosition;
+  }
+
+  public PushedSlots pushedSlots() {
+    return pushedSlots;
+  }
+
+  /** The number under which an event is logged. */
+  public static long loggedSeq(long seq) {
+    return seq >= 0 ? seq : Statement.Push.NO_SEQ;
+  }
+
+  public Format8Rows format8() {
+    return format8;
+  }
+
+  /** How many blocks there have been. Whatever is read after this call includes them. */
+  public long position() {
+    return readablePosition;
+  }
+
+  /** The position that the alerts of the entry which is being applied were evaluated at. */
+  public long fence() {
+    return fencedAfterIndex == appliedIndex.getAsLong() ? fence : 0;
+  }
+
+  /**
+   * Whether a site that the alert leaves out has an event in its window, of which its owner did not
+   * know when it had read up to a position. The owner must then evaluate the window again.
+   */
+  public boolean contradicts(Command.Alert alert, Rule rule, long readPosition) {
+    long firstMs = alert.endMs() - rule.withinMs() + 1;
+    for (String site : alert.unheard()) {
+      if (hasBlockAfter(site, readPosition)) {
+        Keying keying = new Keying(rule.stream(), rule.key());
+        for (Period period : periodsFrom(firstMs)) {
+          if (!scan(
+              new Shelf(period, site),
+              readPosition,
+              row -> !keying.isIn(row.block, alert.key(), firstMs, alert.endMs()))) {
+            return true;
+          }
+        }
+      }
+    }
+    return format8.contradicts(alert, rule);
+  }
+
+  /** Those that have rows, and are not over before this instant. */
+  public Set<Period> periodsFrom(long timeMs) {
+    return periods.tailSet(Period.at(0, timeMs));
+  }
+
+  void forEachRow(Shelf shelf, Consumer<Row> action) {
+    format8.forEachRow(shelf, action);
+    scan(
+        shelf,
+        0,
+        row -> {
+          action.accept(row);
+          return true;
+        });
+  }
+
+  /** It is empty if the row has expired. */
+  public Block read(byte[] row) {
+    byte[] value = store.get(MARKS, row);
+    if (value == null) {
+      return Block.EMPTY;
+    }
+    return row[0] == PREFIX[0]
+        ? decode(value)
+        : format8.unwrap(row, Format8Rows.decode(row, value)).block;
+  }
+
+  /** Returns whether the visitor went on through all rows after a position. */
+  private boolean scan(Shelf shelf, long afterPosition, Predicate<Row> visitor) {
+    boolean[] goesOn = {true};
+    store.scan(
+        MARKS,
+        rowOf(shelf, afterPosition + 1),
+        rowOf(shelf, Long.MAX_VALUE),
+        (key, value) -> {
+          goesOn[0] = visitor.test(new Row(key, decode(value), false));
+          return goesOn[0];
+        });
+    return goesOn[0];
+  }
+
+  private void add(Batch batch, Block block) {
+    int bits = block.keptLong() ? Period.LONG_BITS : Period.SHORT_BITS;
+    Map<Shelf, Block> parts = new LinkedHashMap<>();
+    Function<Shelf, Block> blank = unused -> Block.growing(block.beat(), block.keptLong());
+    for (SentEvent sent : block.events()) {
+      Shelf shelf = new Shelf(Period.at(bits, sent.event().time()), sent.event().site());
+      parts.computeIfAbsent(shelf, blank).events().add(sent);
+    }
+    for (Mark mark : block.marks()) {
+      for (Period period : Period.meeting(bits, mark.firstMs(), mark.lastMs())) {
+        parts.computeIfAbsent(new Shelf(period, mark.site()), blank).marks().add(mark);
+      }
+    }
+    pushedSlots.add(block);
+    listener.accept(block);
+    position++;
+    parts.forEach(
+        (shelf, part) -> {
+          int size = Math.max(part.events().size(), part.marks().size());
+          for (int first = 0; first < size; first += EVENTS_PER_ROW) {
+            Block piece = blank.apply(shelf);
+            piece.events().addAll(rowFrom(first, part.events()));
+            piece.marks().addAll(rowFrom(first, part.marks()));
+            byte[] key = rowOf(shelf, position);
+            Row row = new Row(first == 0 ? key : Rows.of(key, first), piece, false);
+            batch.put(MARKS, row.key, CommandCodec.encode(List.of(piece)));
+            noteWritten(shelf, row);
+          }
+          lastPositions.put(shelf.site(), position);
+        });
+    savePosition(batch);
+  }
+
+  private static <T> List<T> rowFrom(int first, List<T> all) {
+    return all.subList(Math.min(first, all.size()), Math.min(first + EVENTS_PER_ROW, all.size()));
+  }
+
+  private void noteWritten(Shelf shelf, Row row) {
+    written.add(Map.entry(shelf, row));
+  }
+
+  private void setFence(Batch batch, Command.Fence given) {
+    fence = given.position();
+    fencedAfterIndex = appliedIndex.getAsLong();
+    savePosition(batch);
+  }
+
+  private void savePosition(Batch batch) {
+    batch.put(STATE, POSITION_ROW, Rows.of(position, fence, fencedAfterIndex));
+  }
+
+  @Override
+  public void onCommandWritten() {
+    for (Map.Entry<Shelf, Row> row : written) {
+      if (periods.add(row.getKey().period())) {
+        index.onNewPeriod();
+      }
+      index.onWritten(row.getKey(), row.getValue());
+    }
+    written.clear();
+    readablePosition = position;
+    format8.onCommandWritten();
+  }
+
+  @Override
+  public void load() {
+    byte[] saved = Objects.requireNonNullElse(store.get(STATE, POSITION_ROW), Rows.of(0, 0, 0));
+    position = Rows.number(saved, 3);
+    fence = Rows.number(saved, 2);
+    fencedAfterIndex = Rows.number(saved, 1);
+    loadedPosition = position;
+    lastPositions.clear();
+    written.clear();
+    NavigableSet<Period> found = new ConcurrentSkipListSet<>(format8.load());
+    for (Period next = firstPeriodFrom(PREFIX); next != null; next = firstPeriodFrom(endOf(next))) {
+      found.add(next);
+    }
+    periods = found;
+    index.clear();
+    readablePosition = position;
+  }
+
+  private @Nullable Period firstPeriodFrom(byte[] from) {
+    List<Period> first = new ArrayList<>(1);
+    store.scan(
+        MARKS,
+        from,
+        Rows.END,
+        (key, value) -> {
+          byte[] start = Arrays.copyOf(key, PREFIX.length + 2 * Long.BYTES);
+          return !first.add(new Period((int) Rows.number(start, 2), Rows.number(start, 1)));
+        });
+    return first.isEmpty() ? null : first.get(0);
+  }
+
+  @Override
+  public void expire(Batch batch, long horizonMs) {
+    long longestMs =
+        catalog.ruleSet().held().all().stream()
+            .mapToLong(held -> held.rule().withinMs())
+            .max()
+            .orElse(0);
+    for (Period period : periods) {
+      boolean isLong = period.bits() == Period.LONG_BITS;
+      if (period.lastMs()
+          < horizonMs - (isLong ? longestMs : Math.min(longestMs, LONGEST_SHORT_WINDOW_MS))) {
+        if (period.equals(firstPeriodFrom(startOf(period)))) {
+          batch.deleteRange(MARKS, startOf(period), endOf(period));
+        }
+        if (!format8.has(period)) {
+          periods.remove(period);
+        }
+      }
+    }
+    format8.expire(batch, horizonMs - longestMs);
+    index.dropUnused(periods);
+    pushedSlots.age(horizonMs, Math.min(longestMs, LONGEST_SHORT_WINDOW_MS));
+  }
+
+  private static byte[] startOf(Period period) {
+    return Rows.of(PREFIX, period.bits(), period.number());
+  }
+
+  private static byte[] endOf(Period period) {
+    return Rows.of(PREFIX, period.bits(), period.number() + 1);
+  }
+
+  private static byte[] rowOf(Shelf shelf, long position) {
+    ByteWriter row = new ByteWriter();
+    byte[] start = startOf(shelf.period());
+    row.writeRaw(start, 0, start.length);
+    row.writeString(shelf.site());
+    return Rows.of(row.toByteArray(), position);
+  }
+
+  private static Block decode(byte[] value) {
+    return (Block) CommandCodec.decode(value).get(0);
+  }
+}

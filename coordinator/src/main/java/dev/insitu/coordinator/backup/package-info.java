@@ -1,7 +1,0 @@
-/**
- * Backups of the alert log. {@link dev.insitu.coordinator.backup.BackupPieces} reads one from a
- * store. A restore merges it into a log that goes on running: {@link
- * dev.insitu.coordinator.backup.RestorePlanner} works out what the log lacks, and {@link
- * dev.insitu.coordinator.backup.RestoreHandler} applies that.
- */
-package dev.insitu.coordinator.backup;

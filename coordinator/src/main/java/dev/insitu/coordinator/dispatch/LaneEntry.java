@@ -1,0 +1,130 @@
+package dev.insitu.coordinator.dispatch;
+
+import dev.insitu.coordinator.evaluation.Allowances;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Roster;
+import dev.insitu.protocol.message.RuleWatermark;
+import dev.insitu.protocol.message.Statement;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.LongPredicate;
+
+/** A compiled lane, the sites that it covers, and what each has announced for its rules. */
+final class LaneEntry {
+  private record RuleAtSite(int rule, SiteId site) {}
+
+  /** When each site that is left out came back from the absence in which it missed the rule. */
+  private final Map<RuleAtSite, Long> returnBeats = new HashMap<>();
+
+  /** The report that followed each last announcement. */
+  private final Map<RuleAtSite, Long> announcedBefore = new HashMap<>();
+
+  final List<SiteId> covered;
+  Lane lane;
+  Allowances allowances;
+
+  LaneEntry(Lane lane, SiteIds sites, Roster roster) {
+    this.lane = lane;
+    this.covered = sites.all().stream().filter(site -> lane.covers(site.name())).toList();
+    this.allowances = new Allowances(sites, roster);
+  }
+
+  /**
+   * Leaves the site out for the rules that it has missed.
+   *
+   * @param wasAwayAt tests an instant
+   */
+  void onReturned(SiteId site, long beat, LongPredicate wasAwayAt, boolean isOwner) {
+    returnBeats.keySet().removeIf(missed -> lane.member(missed.rule()) == null);
+    for (LaneRule rule : lane.members()) {
+      // Only an owner knows what the site has opened. Others find out when they take over.
+      boolean missed = wasAwayAt.test(rule.fromMs());
+      boolean out =
+          allowances.of(rule, site) == null
+              ? missed || (isOwner && !rule.isPreparing())
+              : missed && allowances.watermarkOf(rule, site).lags();
+      if (out && lane.covers(site.name())) {
+        allowances = allowances.withLeftOut(lane, rule, site, true);
+        returnBeats.put(new RuleAtSite(rule.id(), site), beat);
+      }
+    }
+  }
+
+  void onAnnounced(int rule, SiteId site, long nextReport) {
+    if (announcedBefore.put(new RuleAtSite(rule, site), nextReport) == null
+        && announcedBefore.size() > 2 * covered.size() * lane.members().size()) {
+      announcedBefore.keySet().removeIf(it -> lane.member(it.rule()) == null);
+    }
+  }
+
+  long announcedBefore(LaneRule rule, SiteId site) {
+    return announcedBefore.getOrDefault(new RuleAtSite(rule.id(), site), Long.MIN_VALUE);
+  }
+
+  void forEachAnnouncement(BiConsumer<SiteId, Statement.Allowance> action) {
+    for (LaneRule rule : lane.members()) {
+      for (SiteId site : covered) {
+        Steps level = allowances.of(rule, site);
+        if (level != null) {
+          action.accept(
+              site,
+              new Statement.Allowance(
+                  lane.id(),
+                  rule.id(),
+                  level,
+                  allowances.watermarkOf(rule, site),
+                  allowances.keptFromMs(rule).getOrDefault(site, Time.MIN_TIME)));
+        }
+      }
+    }
+  }
+
+  /** No verdict waits for a rule that is preparing, so that does not count. */
+  boolean isOpenAt(SiteId site) {
+    return !lane.covers(site.name())
+        || lane.members().stream()
+            .allMatch(rule -> rule.isPreparing() || allowances.of(rule, site) != null);
+  }
+
+  /** The last beat whose events the site's ceilings cover, for each live rule. */
+  long checkedBeat(SiteStream stream) {
+    return lane.members().stream()
+        .filter(rule -> !rule.isPreparing())
+        .mapToLong(
+            rule ->
+                allowances.of(rule, stream.site) == null
+                    ? Long.MIN_VALUE
+                    : allowances.watermarkOf(rule, stream.site).beat())
+        .reduce(stream.closedBeat, Math::min);
+  }
+
+  /** Takes all of an announcement but its level. Returns whether the site has just caught up. */
+  boolean takeProgress(
+      LaneRule rule, SiteStream stream, Statement.Allowance allowance, long changedBeat) {
+    SiteId site = stream.site;
+    RuleAtSite missed = new RuleAtSite(rule.id(), site);
+    long returnBeat = returnBeats.getOrDefault(missed, changedBeat);
+    RuleWatermark watermark = allowances.watermarkOf(rule, site);
+    // A lag that a new owner finds beyond the site's return may have begun since.
+    if (!allowance.watermark().lags()
+        || allowances.of(rule, site) == null && allowance.watermark().beat() > returnBeat) {
+      allowances = allowances.withLeftOut(lane, rule, site, false);
+      returnBeats.remove(missed);
+    }
+    if (!allowance.watermark().equals(watermark)) {
+      stream.worked = true;
+      allowances = allowances.with(lane, rule, site, allowance.watermark());
+    }
+    if (allowance.keptFromMs() > allowances.keptFromMs(rule).getOrDefault(site, Time.MIN_TIME)) {
+      allowances = allowances.withKeptFrom(lane, rule, site, allowance.keptFromMs());
+    }
+    return watermark.lags() && !allowance.watermark().lags();
+  }
+}

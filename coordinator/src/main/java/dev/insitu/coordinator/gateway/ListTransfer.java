@@ -1,0 +1,260 @@
+package dev.insitu.coordinator.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.protobuf.ByteString;
+import dev.insitu.alertlog.list.ListHandler;
+import dev.insitu.alertlog.list.ListRows;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListExpiries;
+import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.protocol.proto.ListHolding;
+import dev.insitu.protocol.proto.ListPiece;
+import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.protocol.proto.ListVersion;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings one site's copy of one list up to date. It goes by what the site last said, so any gateway
+ * can take it over.
+ */
+final class ListTransfer {
+  // Without an acknowledgement, it sends again after a time that doubles from the first of these to
+  // the second.
+  private static final long FIRST_PATIENCE_MS = 1_000;
+  private static final long LAST_PATIENCE_MS = 16_000;
+
+  /** An update with so many of the longest entries takes 34 kB. */
+  private static final int EXPIRIES_AT_ONCE = 128;
+
+  private record Sent(long atMs, int bytes) {}
+
+  private final ListHandler lists;
+  private ListHolding holding;
+  private final SiteWindow window;
+
+  /** The unacknowledged updates, the oldest first. */
+  private final ArrayDeque<Sent> sent = new ArrayDeque<>();
+
+  private long sentRun;
+  private int nextPiece;
+  private long patienceMs = FIRST_PATIENCE_MS;
+
+  ListTransfer(ListHandler lists, ListHolding holding, SiteWindow window) {
+    this.window = window;
+    this.lists = lists;
+    this.holding = holding;
+  }
+
+  ListVersion held() {
+    return holding.getHeld();
+  }
+
+  void onAcknowledged(ListHolding later, long nowMs) {
+    if (later.equals(holding)) {
+      return;
+    }
+    int count =
+        later.getRun() == holding.getRun()
+            ? Math.max(1, later.getPieces() - holding.getPieces())
+            : 1;
+    for (; count > 0 && !sent.isEmpty(); count--) {
+      Sent oldest = sent.remove();
+      long roundTripMs = nowMs - oldest.atMs();
+      window.onAcknowledged(oldest.bytes(), roundTripMs);
+      patienceMs = Math.min(LAST_PATIENCE_MS, Math.max(FIRST_PATIENCE_MS, 4 * roundTripMs));
+    }
+    holding = later;
+  }
+
+  /** Whether it holds a part of the window, or the site lacks a version that it can be given. */
+  boolean hasWork() {
+    ListHead head = lists.head(holding.getList());
+    return !sent.isEmpty()
+        || lacksExpiries(head)
+        || (!head.getVersion().equals(held())
+            && head.getVersion().getNumber() > 0
+            && !lists.isLost(head, held()));
+  }
+
+  /**
+   * The next update to send now, if any. Without {@code bulk}, that is no piece of a run but its
+   * first.
+   */
+  @Nullable ListUpdate next(boolean bulk, long nowMs) {
+    if (!sent.isEmpty() && Math.abs(nowMs - sent.element().atMs()) > patienceMs) {
+      patienceMs = Math.min(LAST_PATIENCE_MS, 2 * patienceMs);
+      giveUp();
+    }
+    if (!window.hasRoom() || (!sent.isEmpty() && (sentRun == 0 || !bulk))) {
+      return null;
+    }
+    ListRows rows = lists.rows(holding.getList());
+    ListHead head = rows.head();
+    if ((head.getVersion().equals(held()) && !(lacksExpiries(head) && bulk))
+        || head.getVersion().getNumber() == 0
+        || lists.isBeingTakenBack(head)) {
+      return null;
+    }
+    try {
+      ListRun run = runFor(rows, head);
+      int pieces = holding.getRun() == run.getId() ? holding.getPieces() : 0;
+      ListUpdate.Builder update =
+          lacksExpiries(head)
+              ? sent.isEmpty() ? expiries(rows, head) : null
+              : pieces < run.getPieces()
+                  ? piece(rows, run, pieces, bulk)
+                  : sent.isEmpty() ? edits(rows, head, run) : null;
+      if (update == null) {
+        return null;
+      }
+      int bytes =
+          update.getPiece().getChanges().size()
+              + update.getEdits().getChanges().size()
+              + update.getExpiries().getSerializedSize();
+      sent.add(new Sent(nowMs, bytes));
+      window.onSent(bytes);
+      return update.setList(holding.getList()).build();
+    } catch (ListRows.Replaced meanwhile) {
+      return null;
+    }
+  }
+
+  private void giveUp() {
+    sent.forEach(update -> window.onGivenUp(update.bytes()));
+    sent.clear();
+  }
+
+  /**
+   * The run that the site needs first. It is the default, which has no pieces, if edits are enough.
+   */
+  private ListRun runFor(ListRows rows, ListHead head) {
+    if (lacksFirst(head)) {
+      return head.getFirst().getUpload();
+    }
+    boolean known = rows.hasHad(held());
+    if (known && held().getNumber() >= head.getBaseVersion().getNumber()) {
+      return ListRun.getDefaultInstance();
+    }
+    return known
+            && head.hasDifference()
+            && held().getNumber() >= Math.max(1, head.getDifference().getFloor().getNumber())
+        ? head.getDifference()
+        : head.getBase();
+  }
+
+  private boolean lacksFirst(ListHead head) {
+    return head.hasFirst() && held().getNumber() == 0;
+  }
+
+  private ListUpdate.@Nullable Builder piece(
+      ListRows rows, ListRun run, int received, boolean bulk) {
+    if (sent.isEmpty() || sentRun != run.getId()) {
+      giveUp();
+      sentRun = run.getId();
+      nextPiece = received;
+    }
+    if (nextPiece >= run.getPieces() || (nextPiece > 0 && !bulk)) {
+      return null;
+    }
+    int number = nextPiece++;
+    ListPiece.Builder piece =
+        ListPiece.newBuilder()
+            .setNumber(number)
+            .setLast(nextPiece == run.getPieces())
+            .setChanges(ByteString.copyFrom(rows.piece(run.getId(), number)));
+    return ListUpdate.newBuilder()
+        .setPiece(
+            number == 0
+                ? piece.setRun(run).setAfter(held())
+                : piece.setRun(ListRun.newBuilder().setId(run.getId())));
+  }
+
+  /**
+   * The feed has only the last edit of each entry, so the site has a whole version only at its end.
+   */
+  private ListUpdate.@Nullable Builder edits(ListRows rows, ListHead head, ListRun run) {
+    ListVersion start = run.getId() == 0 ? held() : run.getFloor();
+    ListVersion through = holding.getThrough();
+    boolean resumes =
+        holding.getRun() == run.getId()
+            && through.getNumber() > start.getNumber()
+            && rows.hasHad(through);
+    ListVersion from = resumes ? through : start;
+    ListEdits.Builder edits =
+        ListEdits.newBuilder().setRun(run.getId()).setFrom(from).setTo(from).setComplete(true);
+    ChangeWriter changes = new ChangeWriter();
+    if (lacksFirst(head)) {
+      if (head.getFirst().hasEdit()) {
+        add(head.getFirst().getEdit(), changes, edits);
+      }
+      edits.setAllExpiries(true);
+      return ListUpdate.newBuilder()
+          .setEdits(edits.setTo(head.getFirst().getVersion()).setChanges(changes.toBytes()));
+    }
+    rows.scanFeed(
+        from.getNumber(),
+        edit -> {
+          if (changes.size() >= ChangeWriter.PIECE_BYTES
+              && !edit.getVersion().equals(edits.getTo())) {
+            edits.setComplete(false);
+            return false;
+          }
+          add(edit, changes, edits);
+          edits.setTo(edit.getVersion());
+          return true;
+        });
+    if (edits.getComplete() && head.getVersion().getNumber() > edits.getTo().getNumber()) {
+      edits.setTo(head.getVersion());
+    }
+    if (edits.getComplete() && head.getExpiriesSentFrom() > 0) {
+      // Only the edits of a run have expiries, and the site has got those at this level.
+      edits.setAllExpiries(
+          run.getId() != 0 && head.getBaseVersion().getNumber() >= head.getExpiriesSentFrom());
+    }
+    sentRun = 0;
+    // An upload that was committed during the scan has taken rows away.
+    return rows.head().getBase().equals(head.getBase())
+        ? ListUpdate.newBuilder().setEdits(edits.setChanges(changes.toBytes()))
+        : null;
+  }
+
+  private boolean lacksExpiries(ListHead head) {
+    return holding.hasLacksExpiriesAfter()
+        && head.getVersion().equals(held())
+        && lists.level().allows(FeatureLevel.V15);
+  }
+
+  /** Sites were sent no expiry before level 12, and kept only 100,000 before level 15. */
+  private ListUpdate.Builder expiries(ListRows rows, ListHead head) {
+    String after = holding.getLacksExpiriesAfter();
+    List<ListEntry> next = rows.annotatedAfter(head, after.getBytes(UTF_8), EXPIRIES_AT_ONCE);
+    ListExpiries.Builder more =
+        ListExpiries.newBuilder()
+            .setVersion(held())
+            .setAfter(after)
+            .setLast(next.size() < EXPIRIES_AT_ONCE);
+    for (ListEntry entry : next) {
+      more.setThrough(entry.getText());
+      if (entry.hasExpiresMs()) {
+        more.putExpiries(entry.getText(), entry.getExpiresMs());
+      }
+    }
+    sentRun = 0;
+    return ListUpdate.newBuilder().setExpiries(more);
+  }
+
+  private void add(ListEntry edit, ChangeWriter changes, ListEdits.Builder edits) {
+    changes.add(new Change(edit.getTextBytes().toByteArray(), edit.getPresent()));
+    if (edit.hasExpiresMs()) {
+      edits.putExpiries(edit.getText(), edit.getExpiresMs());
+    }
+  }
+}

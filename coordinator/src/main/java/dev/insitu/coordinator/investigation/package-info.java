@@ -1,6 +1,0 @@
-/**
- * Fetches a key's events from all sites for a person. Any coordinator can, by its own location's
- * links, and no shard takes part. Start at {@link
- * dev.insitu.coordinator.investigation.Investigator}.
- */
-package dev.insitu.coordinator.investigation;

@@ -1,0 +1,101 @@
+package dev.insitu.coordinator.lane;
+
+import dev.insitu.alertlog.sent.Keying;
+import dev.insitu.alertlog.sent.SentIndex;
+import dev.insitu.alertlog.sent.SentLog;
+import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.work.HeapUse;
+import dev.insitu.coordinator.work.MemoryBudget;
+import dev.insitu.protocol.cluster.Shards;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Projection;
+import dev.insitu.protocol.message.SentCommands.Block;
+import dev.insitu.protocol.message.SentCommands.SentEvent;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stands in for the replay of a site that is absent. What it has sent since the checkpoint names
+ * the keys that the last owner may not have got to.
+ */
+public final class AbsentKeyScan {
+  /** The keys that wait for their lookups belong to no site, and may take so much of the budget. */
+  private static final double SHARE_FOR_LOOKUPS = 0.25;
+
+  private static final int LEAST_LOOKUPS = 128;
+
+  private final int shard;
+  private final Collection<LaneState> lanes;
+  private final SentLog log;
+  private final Command.Checkpoint start;
+
+  /** Each lists the rows of one chunk, or opens the keys of one row. */
+  private final Deque<Runnable> steps = new ArrayDeque<>();
+
+  public AbsentKeyScan(
+      int shard, Collection<LaneState> lanes, SentLog log, Command.Checkpoint start) {
+    this.shard = shard;
+    this.lanes = lanes;
+    this.log = log;
+    this.start = start;
+  }
+
+  public void restart(List<SiteId> absent) {
+    steps.clear();
+    for (SiteId site : absent) {
+      for (LaneState lane : lanes) {
+        if (lane.lane().covers(site.name())) {
+          log.periodsFrom(lane.context().horizonMs() - lane.lane().withinMs())
+              .forEach(
+                  period -> steps.add(() -> list(lane, new SentLog.Shelf(period, site.name()))));
+        }
+      }
+    }
+  }
+
+  public boolean isDone() {
+    return steps.isEmpty();
+  }
+
+  /**
+   * Returns whether it did anything. It stays only so far ahead of the lookups as fits the heap.
+   */
+  public boolean advance(KeyCoverage coverage, MemoryBudget memory) {
+    double fitting = SHARE_FOR_LOOKUPS * memory.bytes() / Shards.COUNT / HeapUse.OPEN_KEY_BYTES;
+    if (isDone() || coverage.lookupsUnderWay() >= Math.max(LEAST_LOOKUPS, fitting)) {
+      return false;
+    }
+    steps.remove().run();
+    return true;
+  }
+
+  private void list(LaneState lane, SentLog.Shelf shelf) {
+    long sinceBeat =
+        Math.min(start.beat(), start.laggards().getOrDefault(shelf.site(), start.beat()));
+
+    SentIndex.Chunk chunk = log.index.chunkOf(shelf, lane.unheardEvents().keying);
+    chunk.placesOf(shard, 0, chunk.readTags(shard, 0, tag -> {}), tag -> true).stream()
+        .filter(place -> place.beat >= sinceBeat)
+        .forEach(place -> steps.addFirst(() -> reopen(lane, log.read(place.row))));
+  }
+
+  private void reopen(LaneState lane, Block row) {
+    Keying keying = lane.unheardEvents().keying;
+    for (SentEvent sent : row.events()) {
+      Projection known = keying.asRow(sent).columns();
+      if (lane.lane().members().stream().anyMatch(rule -> known.covers(rule.columns()))) {
+        reopen(lane, keying.keyOf(sent), sent.event().time(), sent.event().time());
+      }
+    }
+    row.marks().forEach(mark -> reopen(lane, keying.keyOf(mark), mark.firstMs(), mark.lastMs()));
+  }
+
+  private void reopen(LaneState lane, @Nullable String key, long firstMs, long lastMs) {
+    if (key != null && Shards.of(key) == shard && lanes.contains(lane)) {
+      lane.reopen(key, lane.endsHolding(firstMs).hull(lane.endsHolding(lastMs)), OpenKey.NO_BEAT);
+    }
+  }
+}

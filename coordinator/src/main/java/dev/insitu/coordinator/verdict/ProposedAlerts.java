@@ -1,0 +1,91 @@
+package dev.insitu.coordinator.verdict;
+
+import dev.insitu.coordinator.evaluation.Decision;
+import dev.insitu.coordinator.lane.LaneState;
+import dev.insitu.coordinator.lane.OpenKey;
+import dev.insitu.coordinator.publish.AlertProposer;
+import dev.insitu.coordinator.work.ShardEnvironment;
+import dev.insitu.coordinator.work.ShardOutput;
+import dev.insitu.protocol.clock.Span;
+import dev.insitu.protocol.cluster.Timeouts;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Rule;
+import java.util.ArrayDeque;
+import java.util.LinkedHashMap;
+import java.util.Map;
+
+/** The alerts of one lane in one shard that are on their way to the log. */
+final class ProposedAlerts {
+  private record Proposal(
+      Decision.Raised raised,
+      Rule rule,
+      AlertProposer.Ticket ticket,
+      OpenKey key,
+      long readPosition) {}
+
+  private final LaneState state;
+  private final ShardEnvironment environment;
+
+  /** By the name of the rule, in the order in which they reach the log. */
+  private final Map<String, ArrayDeque<Proposal>> proposals = new LinkedHashMap<>();
+
+  ProposedAlerts(LaneState state, ShardEnvironment environment) {
+    this.state = state;
+    this.environment = environment;
+  }
+
+  boolean isEmpty() {
+    return proposals.isEmpty();
+  }
+
+  void wakeAnswered() {
+    proposals.values().removeIf(this::wakeAnswered);
+  }
+
+  /** Opens the key's windows again whose alerts the log has lost or refused. */
+  void reopenLost(OpenKey key) {
+    key.forgetAnsweredProposals(alert -> isLogged(alert.rule(), key.state.key, alert.endMs()));
+  }
+
+  private boolean isLogged(String rule, String key, long endMs) {
+    return environment.alertLog().alertedEnds(rule, key).contains(endMs);
+  }
+
+  void propose(OpenKey key, Rule rule, Decision.Raised raised, long readPosition) {
+    Command.Alert alert = raised.alert();
+    state.beforeShowing(alert.key(), new Span(alert.endMs(), alert.endMs()).events(rule.reachMs()));
+    raised.counted().forEach(environment.proposer()::propose);
+    AlertProposer.Ticket ticket = environment.propose(alert, rule, readPosition);
+    key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
+    proposals
+        .computeIfAbsent(alert.rule(), unused -> new ArrayDeque<>())
+        .add(new Proposal(raised, rule, ticket, key, readPosition));
+  }
+
+  /**
+   * Wakes the keys whose alerts have reached the log or were lost, and returns whether none is
+   * left. A lost alert that can still be on time is proposed again as it is, since it is still
+   * true, and working it out anew could take further round trips.
+   */
+  private boolean wakeAnswered(ArrayDeque<Proposal> queue) {
+    while (!queue.isEmpty() && queue.element().ticket().isDone()) {
+      Proposal done = queue.remove();
+      Command.Alert alert = done.raised().alert();
+      if (isLogged(alert.rule(), alert.key(), alert.endMs())) {
+        long latencyMs = state.context().nowMs() - done.raised().savedAfterMs();
+        environment.output().accept(new ShardOutput.Alerted(alert.rule(), alert.key(), latencyMs));
+        state.open().wake(done.key());
+      } else if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS
+          && alert.unheard().equals(state.context().unheardNames())
+          && environment
+              .alertLog()
+              .isDue(alert.withSeats(environment.sites().seats()), done.readPosition())
+          && state.openKey(alert.key()) == done.key()) {
+        propose(done.key(), done.rule(), done.raised(), done.readPosition());
+      } else {
+        state.open().wake(done.key());
+      }
+    }
+    return queue.isEmpty();
+  }
+}

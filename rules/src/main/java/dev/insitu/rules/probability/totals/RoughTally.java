@@ -1,0 +1,90 @@
+package dev.insitu.rules.probability.totals;
+
+import dev.insitu.rules.Event;
+import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.numbers.Band;
+import dev.insitu.rules.probability.numbers.Envelope;
+import dev.insitu.rules.probability.numbers.Outcomes;
+import dev.insitu.rules.probability.numbers.Threshold;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * A total that is never less than a measure's, in any world, and takes far less to work out than a
+ * {@link Tally}. Each event is one coin for its largest amount, and counts even if another of its
+ * group does.
+ */
+public final class RoughTally {
+  private static final int[] GRID_CELLS = {64, 512};
+
+  private final int need;
+  private final double[] chances;
+  private final int[] amounts;
+  private double mean;
+
+  RoughTally(Totals total, List<Event> events, WorkBudget work) {
+    need = total.needs()[0];
+    chances = new double[events.size()];
+    amounts = new int[events.size()];
+    Outcomes outcomes = new Outcomes(1);
+    for (int event = 0; event < chances.length; event++) {
+      total.list(events.get(event), outcomes, work);
+      chances[event] = outcomes.chance();
+      amounts[event] = total.groupCount() < 0 ? 0 : 1;
+      for (int i = 0; i < outcomes.size(); i++) {
+        amounts[event] = Math.max(amounts[event], outcomes.amount(i, 0));
+      }
+      mean += chances[event] * amounts[event];
+    }
+  }
+
+  /**
+   * What the chances of further events must add up to before the need can be reached often enough,
+   * with the help of an independent amount of this mean. It is 0 if that may be so already.
+   *
+   * <p>If the need is reached with probability b, and some further event counts with probability p,
+   * then it is reached with at most b + p(1 − b).
+   */
+  public double headroom(Threshold threshold, double extraMean, WorkBudget work) {
+    double target = threshold.lenient();
+    if (extraMean >= target * need || mean >= 2.0 * need) {
+      return 0;
+    }
+    for (int cells : GRID_CELLS) {
+      double bound = reachesAtMost(Band.ceilingOf(need, cells), extraMean, work);
+      if (bound < target) {
+        return (target - bound) / (1 - bound);
+      } else if (need <= cells) {
+        break;
+      }
+    }
+    return 0;
+  }
+
+  /** Amounts are rounded up to whole units. */
+  private double reachesAtMost(int unit, double extraMean, WorkBudget work) {
+    int cells = Band.ceilingOf(need, unit);
+    work.charge((chances.length / 2 + 2L) * cells);
+    double[] mass = new double[cells];
+    double[] moved = new double[cells];
+    mass[0] = 1;
+    double reached = 0;
+    int end = 1;
+    for (int event = 0; event < chances.length; event++) {
+      int shift = Math.min(cells, Band.ceilingOf(amounts[event], unit));
+      double heads = chances[event];
+      if (shift == 0 || heads == 0) {
+        continue;
+      }
+      for (int cell = cells - shift; cell < end; cell++) {
+        reached += heads * mass[cell];
+      }
+      end = Math.min(cells, end + shift);
+      // The copy lets the compiler vectorize the loop.
+      Arrays.fill(moved, 0, shift, 0);
+      System.arraycopy(mass, 0, moved, shift, end - shift);
+      Band.mix(mass, 1 - heads, moved, heads, end);
+    }
+    return new Envelope(reached).add(mass, end, need, unit).at(extraMean);
+  }
+}
