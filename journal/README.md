@@ -43,6 +43,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - Memory and processor time of [a site](site-memory-and-cpu.md), [which works in blocks](a-site-in-blocks.md) and [reads its keys less often](reading-keys-less-often.md), and of [a coordinator](coordinator-memory.md).
 - [A feature level](feature-level.md), so that a change of format needs no empty disks.
 - [A build works at two feature levels](two-levels.md)
+- [Layers of the coordinator](layers-of-the-coordinator.md), and the modules that came out of it.
 - [Clients as witnesses](clients-as-witnesses.md) against a rollback.
 - [One reader for users' files](one-reader-of-files.md), [following a folder](following-a-folder.md), and [Kafka events that went unseen](unseen-kafka-events.md).
 
