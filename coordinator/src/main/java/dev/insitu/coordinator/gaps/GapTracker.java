@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.gaps;
 
+import dev.insitu.coordinator.liveness.Timeouts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.ingress.ShardDispatcher;
 import dev.insitu.coordinator.ingress.SiteStream;
@@ -117,7 +118,11 @@ public final class GapTracker {
    * opened. A known event counts too, unless its window has long been judged.
    */
   public void onPending(ShardOutput.Pending pending, long nowMs) {
-    long eventMs = oldestSince(pending.sinceBeat(), pending.site(), nowMs);
+    // A key that no report has opened owes a heard site nothing before its first known event.
+    long eventMs =
+        pending.sinceBeat() == Long.MAX_VALUE && streams.of(pending.site()).heard
+            ? pending.knownEventMs()
+            : oldestSince(pending.sinceBeat(), pending.site(), nowMs);
     if (pending.knownEventMs() < eventMs) {
       eventMs = Math.min(eventMs, Math.max(pending.knownEventMs(), judgedUntilMs(pending, nowMs)));
     }
@@ -140,8 +145,8 @@ public final class GapTracker {
     if (beat < topology.beatOf(nowMs - Time.LATEST_MS) || beat > topology.beatOf(nowMs)) {
       return Time.MIN_TIME;
     }
-    // A site's clock may be a little ahead of this one.
-    long firstMinute = Math.floorDiv(topology.timeOf(beat), MINUTE_MS) - 1;
+    // A site's clock may be ahead of this one, but a gateway lets it close only the next beat.
+    long firstMinute = Math.floorDiv(topology.timeOf(beat) - Timeouts.PATIENCE_MS, MINUTE_MS);
     long toldMs =
         oldestByMinute.tailMap(firstMinute).values().stream()
             .reduce(Math::min)
