@@ -13,6 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lost site has sent events of so many keys that slow coordinators take long to look them up. */
@@ -26,9 +28,11 @@ class PendingInAStormTest {
       IntStream.range(0, PHONES).mapToObj(i -> "+3859" + (100_000 + i)).toList();
   private int batches;
 
-  @Test
-  void theWholeListIsAnsweredSoonAfterATakeoverDuringACut() {
-    Stage stage = new Stage(Stage.RULES, 1, Plan.ADAPTIVE, hardware(40), Stage.NO_STANDBY);
+  @ParameterizedTest(name = "standby: {0}")
+  @ValueSource(booleans = {false, true})
+  void theWholeListIsAnsweredSoonAfterATakeoverDuringACut(boolean standby) {
+    Stage stage =
+        new Stage(Stage.RULES, 1, Plan.ADAPTIVE, hardware(40), world -> world.hasStandby = standby);
     for (int first = 0; first < PHONES; first += BATCH) {
       for (String site : List.of("s0", "s1")) {
         stage.save(site, phones.subList(first, first + BATCH), 0.7, stage.active().nowMs());
@@ -50,12 +54,17 @@ class PendingInAStormTest {
   }
 
   /** No owner lasts long enough for a checkpoint, so the last has half a minute to replay. */
-  @Test
+  @ParameterizedTest(name = "standby: {0}")
+  @ValueSource(booleans = {false, true})
   @Tag("slow")
-  void theListDoesNotWaitForTheLookupsOfALongReplay() {
+  void theListDoesNotWaitForTheLookupsOfALongReplay(boolean standby) {
     Stage stage =
         new Stage(
-            Stage.RULES.replace(">= 2 ", ">= 20 "), 1, Plan.CENTRAL, hardware(6), Stage.NO_STANDBY);
+            Stage.RULES.replace(">= 2 ", ">= 20 "),
+            1,
+            Plan.CENTRAL,
+            hardware(6),
+            world -> world.hasStandby = standby);
     storm(stage, 30_000);
     for (int takeover = 1; takeover <= 6; takeover++) {
       CoordinatorMachine owner = stage.active();
@@ -113,22 +122,27 @@ class PendingInAStormTest {
       value = "The shards have yet to read reports that are seconds old.",
       withExceptions = KnownBug.class)
   void coordinatorsThatAreShortOfProcessorTimeAnswerTheListDuringACut() {
-    if (answersDuringACut(6) == 0) {
+    if (answersDuringACut(6, false) == 0) {
       throw new IllegalStateException("faster coordinators don't answer either");
     }
 
-    int answers = answersDuringACut(100);
+    int answers = answersDuringACut(100, false);
     KnownBug.breaks(() -> assertThat(answers).as("answers to four questions in 20 s").isPositive());
   }
 
-  private int answersDuringACut(int slowdown) {
+  @Test
+  void withAStandbyTheyDoAnswerIt() {
+    assertThat(answersDuringACut(100, true)).as("answers to four questions in 20 s").isPositive();
+  }
+
+  private int answersDuringACut(int slowdown, boolean standby) {
     Stage stage =
         new Stage(
             Stage.RULES.replace(">= 2 ", ">= 20 "),
             1,
             Plan.CENTRAL,
             hardware(slowdown),
-            Stage.NO_STANDBY);
+            world -> world.hasStandby = standby);
     storm(stage, 5_000);
     stage.cut("s0");
     storm(stage, 5_000);
