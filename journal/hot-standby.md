@@ -93,6 +93,23 @@ The run's bytes rose, where the trial's had fallen to a quarter. The trial warme
 
 We did not time each change by itself at this size. The slowest alerts are no better than the trial's good runs, so dropping the burst of blocks was not enough, and what the direct path gains at a promotion is unmeasured.
 
+### On 04774bad
+These ran once each on 32 idle cores, with seeds 61201 to 61203. None had a wrong or missed alert, or named a healthy site. In the first, third and last, the rig's own sites lagged by over 400 ms.
+
+| | the location dies | the same with `--rtt 150` | no kill | `active-first` dies |
+| --- | --- | --- | --- | --- |
+| late | 11, 3, 11 of 1,400 | 15 of 1,400 | 0 of 1,200 | 125 of 1,400 |
+| slowest alert, s | 2.99, 2.40, 3.04 | 2.73 | 1.33 | 5.43 |
+| first page of the pending list, s | 1.96, 0.86, 1.35 | 1.42 | 0.97 | 2.75 |
+| refused batches | 0, 0, 0 | 0 | 0 | 3,557 |
+| all shards loaded after, s | 1.0, 1.0, 0.8 | 1.3 | | 14.5 |
+| the next standby was warm after, s | 19, 15, 20 | 22 | | 21 |
+| bytes per 1,000 events, over the run | 5,760, 5,536, 5,585 | 5,687 | 1,338 | 4,404 |
+| of those, on the sites' lines | 823, 651, 672 | 777 | 742 | 1,381 |
+
+A location's loss is a little worse than on 793cdc7b. Since then, the wait before the next copy has gone from 3 s to 1.6 s, and the credit for unheard sites has changed. We have not tested either as the cause.
+In the last run another location took over within a second, and yet shards loaded from the sites. We have not found out why.
+
 ## A needless gap
 With the standby, seed 18 of the ordeal gave two healthy sites a `gap`. Without one it passed. In it three sites are cut off for most of an hour, a fourth comes and goes for 40 minutes, and the owner has had to load.
 A key's ends reach back to the horizon, and they expire while the key waits. The `GapTracker` then charges all its sites, unless it can show that no event lay there. We traced two ways in which it can't:
