@@ -25,7 +25,7 @@ class FailuresTest {
           cluster up --dir ~/c --sites 2                         | --rules
           cluster up --dir ~/c --sites 2 --rules ~/lost.sql      | lost.sql: no such file
           cluster up --dir ~/c --sites 2 --rules ~/bad.sql       | bad.sql:2:8:
-          cluster up --dir ~/c --sites 0 --rules ~/good.sql      | from 1 to 400 sites
+          cluster up --dir ~/c --sites 0 --rules ~/good.sql      | from 1 to 1,000 sites
           cluster cut --dir ~/c s0                               | no cluster was started
           deploy --dir ~/d --rules ~/good.sql ~/bad.sql          | bad.sql:2:1:
           lists put --dir ~/c blocked ~/good.sql                 | good.sql, line 1:

@@ -90,13 +90,20 @@ public final class FieldCommand {
               paramLabel = "HOST",
               split = ",",
               description = "Goes on without this machine, and leaves out the keys that it called.")
-          @Nullable List<String> lost)
+          @Nullable List<String> lost,
+      @Option(
+              names = "--one-in",
+              paramLabel = "N",
+              defaultValue = "1",
+              description = "Checks only one key in so many, as many rules may need.")
+          int oneIn)
       throws IOException, InterruptedException {
     long startNs = System.nanoTime();
     new Examiner(
             machine.host(),
             Objects.requireNonNullElse(faults, List.of()),
-            Objects.requireNonNullElse(lost, List.of()))
+            Objects.requireNonNullElse(lost, List.of()),
+            oneIn)
         .check(
             step -> System.err.printf("%4.0f s  %s%n", (System.nanoTime() - startNs) / 1e9, step));
   }

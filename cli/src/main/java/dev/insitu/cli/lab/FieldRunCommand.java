@@ -2,6 +2,7 @@ package dev.insitu.cli.lab;
 
 import dev.insitu.lab.field.Performance;
 import dev.insitu.lab.field.Programme;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Scenario;
 import java.io.IOException;
 import java.util.concurrent.Callable;
@@ -26,8 +27,19 @@ final class FieldRunCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Decides all that is random.")
   private long seed = 1;
 
-  @Option(names = "--phones", paramLabel = "N", description = "Each calls every 15 s on average.")
+  @Option(
+      names = "--phones",
+      paramLabel = "N",
+      description = "Without --carrier, each calls every 15 s on average.")
   private int phones = 30_000_000;
+
+  @Mixin private CarrierOptions carrier;
+
+  @Option(
+      names = "--repeats",
+      description =
+          "1%% of the records come twice. The stream needs a last column `record INT` that is UNIQUE.")
+  private boolean repeats;
 
   @Option(
       names = "--frauds",
@@ -65,6 +77,8 @@ final class FieldRunCommand implements Callable<Integer> {
         new Programme(
             seed,
             phones,
+            carrier.day(),
+            new Mediation(carrier.longestLagMs(), repeats),
             frauds,
             start * 1000,
             storm,

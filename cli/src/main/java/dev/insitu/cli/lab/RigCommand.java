@@ -9,6 +9,8 @@ import dev.insitu.lab.history.Fault;
 import dev.insitu.lab.rig.Rig;
 import dev.insitu.lab.rig.RigReport;
 import dev.insitu.lab.rig.RigSpec;
+import dev.insitu.lab.traffic.CarrierDay;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
@@ -36,7 +38,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "rig",
     description = {
-      "Loads real coordinators with 400 sites on this machine, and checks the promises.",
+      "Loads real coordinators with hundreds of sites on this machine, and checks the promises.",
       "Its size follows the cores that it may use. Times count from the end of the warm-up."
     },
     showDefaultValues = true,
@@ -53,14 +55,23 @@ public final class RigCommand implements Callable<Integer> {
   @Option(
       names = "--sites",
       paramLabel = "N",
-      description = "Each has the allowances of one in 400.")
-  private int sites = ClusterSpec.MOST_SITES;
+      description = "Up to 1,000. Fewer than 400 have the allowances of one in 400.")
+  private int sites = RigSpec.USUAL_SITES;
 
   @Option(
       names = "--phones",
       paramLabel = "N",
-      description = "If left out, 1,250,000 for each of the coordinators' cores.")
+      description =
+          "If left out, 1,250,000 for each of the coordinators' cores, and ten times that with --carrier.")
   private @Nullable Integer phones;
+
+  @Mixin private CarrierOptions carrier;
+
+  @Option(
+      names = "--rules",
+      paramLabel = "FILE",
+      description = "In place of the examples' rules, whose stream and first rule it must have.")
+  private @Nullable Path rulesFile;
 
   @Option(
       names = "--history",
@@ -141,7 +152,7 @@ public final class RigCommand implements Callable<Integer> {
       names = "--heap",
       paramLabel = "MB",
       description =
-          "Of each coordinator. If left out, 512 and 1,000 for each million of its phones.")
+          "Of each coordinator. If left out, 512 and 1,000 for each million of its phones, or each ten million with --carrier.")
   private @Nullable Integer heapMb;
 
   @Option(names = "--rtt", paramLabel = "MS", description = "The round trip between any places.")
@@ -194,7 +205,10 @@ public final class RigCommand implements Callable<Integer> {
     RigSpec spec = spec();
     Path root =
         folder == null ? Files.createTempDirectory("insitu-rig-") : Files.createDirectories(folder);
-    Path rules = Files.writeString(root.resolve("examples.sql"), RulesFile.examplesText());
+    Path rules =
+        Files.writeString(
+            root.resolve("examples.sql"),
+            rulesFile == null ? RulesFile.examplesText() : Files.readString(rulesFile));
     PrintWriter out = command.commandLine().getOut();
     Rig rig = new Rig(root, rules, spec, out::println);
     // Coordinators would outlive an interrupted command.
@@ -223,7 +237,9 @@ public final class RigCommand implements Callable<Integer> {
     int ownCores =
         Objects.requireNonNullElse(
             cores, Math.max(1, Runtime.getRuntime().availableProcessors() / 4));
-    int ownPhones = Objects.requireNonNullElse(phones, ownCores * RigSpec.PHONES_PER_CORE);
+    CarrierDay day = carrier.day();
+    int perCore = day == null ? RigSpec.PHONES_PER_CORE : RigSpec.CARRIERS_PHONES_PER_CORE;
+    int ownPhones = Objects.requireNonNullElse(phones, ownCores * perCore);
     int teamSize = Objects.requireNonNullElse(members, Math.min(3, ownCores));
     List<Fault> allCuts = new ArrayList<>();
     cuts.forEach((at, site) -> allCuts.addAll(cuts(site, at * 1000, at * 1000 + outages.downMs())));
@@ -233,6 +249,8 @@ public final class RigCommand implements Callable<Integer> {
             seed,
             sites,
             ownPhones,
+            day,
+            new Mediation(carrier.longestLagMs(), false),
             storm,
             stormAt * 1000,
             Objects.requireNonNullElse(hotAt, seconds) * 1000,
@@ -252,7 +270,8 @@ public final class RigCommand implements Callable<Integer> {
         new RigSpec.Machines(
             ownCores,
             teamSize,
-            Objects.requireNonNullElse(heapMb, 512 + ownPhones / Math.max(1, teamSize) / 1000),
+            Objects.requireNonNullElse(
+                heapMb, 512 + (int) (1250L * ownPhones / perCore / Math.max(1, teamSize))),
             roundTripMs,
             siteMegabits,
             build == null ? Daemon.CLASS_PATH : classPathOf(build),

@@ -4,6 +4,7 @@ import dev.insitu.lab.client.Client;
 import dev.insitu.lab.client.Clock;
 import dev.insitu.lab.client.Crew;
 import dev.insitu.lab.client.Sender;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.lab.traffic.TrafficSpec;
 import java.io.IOException;
@@ -33,7 +34,14 @@ final class Load {
     this.senders =
         traffic.sites().stream()
             .map(client::site)
-            .map(it -> new Sender(it, crew, random.nextLong(-MOST_SKEW_MS, MOST_SKEW_MS), listener))
+            .map(
+                it ->
+                    new Sender(
+                        it,
+                        crew,
+                        random.nextLong(-MOST_SKEW_MS, MOST_SKEW_MS),
+                        Mediation.NONE,
+                        listener))
             .toList();
   }
 

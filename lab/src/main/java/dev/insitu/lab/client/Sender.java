@@ -2,6 +2,7 @@ package dev.insitu.lab.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.reference.trace.Cells;
@@ -25,7 +26,7 @@ import java.util.function.BooleanSupplier;
  */
 public final class Sender {
   public static final String PATH = "/v1/streams/calls/events";
-  private static final String HEADER = "time,caller,callee,duration,premium,abroad\n";
+  private static final String HEADER = "time,caller,callee,duration,premium,abroad";
   private static final long BATCH_MS = 50;
   private static final int MOST_BATCH_EVENTS = 2_000;
   private static final int BATCHES_AHEAD = 250;
@@ -40,10 +41,18 @@ public final class Sender {
   /**
    * A saved batch.
    *
+   * @param calls as they were generated
+   * @param offsetMs when each call's record counts as having come, less the call's generated time
    * @param dueMs when it should have been sent; waits count from then, so that none is hidden
    * @param silenceMs for how long the site had been owing an acknowledgement without giving any
    */
-  public record Ack(List<SavedEvent> events, long dueMs, long atMs, long silenceMs) {}
+  public record Ack(
+      List<Event> calls,
+      long offsetMs,
+      List<SavedEvent> events,
+      long dueMs,
+      long atMs,
+      long silenceMs) {}
 
   public interface Listener {
     void acknowledged(Ack ack);
@@ -53,11 +62,17 @@ public final class Sender {
   private final Crew crew;
   private final Listener listener;
   private final long skewMs;
+  private final Mediation mediation;
   private int unanswered;
   private long silentSinceMs;
   private JsonNode lastReceipt = MissingNode.getInstance();
 
-  public Sender(Client.Group members, Crew crew, long skewMs, Listener listener) {
+  /** The lines that mediation has yet to deliver a second time. */
+  private final StringBuilder repeats = new StringBuilder();
+
+  public Sender(
+      Client.Group members, Crew crew, long skewMs, Mediation mediation, Listener listener) {
+    this.mediation = mediation;
     this.members = members;
     this.crew = crew;
     this.skewMs = skewMs;
@@ -121,7 +136,8 @@ public final class Sender {
 
   private void save(List<Event> calls, long offsetMs, long dueMs, long limitMs)
       throws IOException, InterruptedException {
-    byte[] body = csv(calls, offsetMs);
+    List<Event> records = calls.stream().map(call -> mediation.recordOf(call, offsetMs)).toList();
+    byte[] body = csv(records);
     String key = UUID.randomUUID().toString();
     JsonNode receipt =
         members.insist(
@@ -140,13 +156,29 @@ public final class Sender {
     remember(receipt);
     long seq = receipt.path("first").asLong();
     long savedAtMs = receipt.path("saved_at").asLong();
-    long shiftedMs = offsetMs + receipt.path("shift").asLong();
-    List<SavedEvent> saved = new ArrayList<>(calls.size());
-    for (Event call : calls) {
-      Event event = new Event(call.time() + shiftedMs, call.site(), call.values());
-      saved.add(new SavedEvent(seq++, savedAtMs, event));
+    long shiftMs = receipt.path("shift").asLong();
+    if (receipt.path("count").asInt() != records.size()) {
+      throw new IOException("%d new records got the receipt %s".formatted(records.size(), receipt));
     }
-    listener.acknowledged(new Ack(saved, dueMs, atMs, silenceMs));
+    List<SavedEvent> saved = new ArrayList<>(calls.size());
+    for (Event record : records) {
+      Event event = new Event(record.time() + shiftMs, record.site(), record.values());
+      saved.add(new SavedEvent(seq++, savedAtMs, event));
+      if (mediation.repeats() && seq % Mediation.ONE_IN == 0) {
+        repeatLater(record);
+      }
+    }
+    listener.acknowledged(new Ack(calls, offsetMs + shiftMs, saved, dueMs, atMs, silenceMs));
+  }
+
+  private synchronized void repeatLater(Event record) {
+    appendLine(repeats, record);
+  }
+
+  private synchronized String takeRepeats() {
+    String lines = repeats.toString();
+    repeats.setLength(0);
+    return lines;
   }
 
   private synchronized String seen() {
@@ -173,13 +205,16 @@ public final class Sender {
   }
 
   /** The calls are {@link Traffic#CALLS}. */
-  private static byte[] csv(List<Event> calls, long offsetMs) {
-    StringBuilder text = new StringBuilder(64 * calls.size()).append(HEADER);
-    for (Event call : calls) {
-      text.append(call.time() + offsetMs);
-      call.values().forEach(value -> Cells.append(text.append(','), value));
-      text.append('\n');
-    }
-    return text.toString().getBytes(StandardCharsets.UTF_8);
+  private byte[] csv(List<Event> records) {
+    StringBuilder text = new StringBuilder(64 * records.size()).append(HEADER);
+    text.append(mediation.repeats() ? "," + Mediation.ID_COLUMN : "").append('\n');
+    records.forEach(record -> appendLine(text, record));
+    return text.append(takeRepeats()).toString().getBytes(StandardCharsets.UTF_8);
+  }
+
+  private static void appendLine(StringBuilder text, Event record) {
+    text.append(record.time());
+    record.values().forEach(value -> Cells.append(text.append(','), value));
+    text.append('\n');
   }
 }

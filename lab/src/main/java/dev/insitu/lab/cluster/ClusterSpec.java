@@ -28,7 +28,7 @@ public record ClusterSpec(
     double siteMegabits,
     int spareShares,
     int siteMembers) {
-  public static final int MOST_SITES = 400;
+  public static final int MOST_SITES = 1_000;
   public static final int DEFAULT_SITE_MEMBERS = 3;
 
   public static final int DEFAULT_COORDINATORS = 3;
@@ -37,7 +37,7 @@ public record ClusterSpec(
   private static final List<String> LOCATIONS = List.of("west", "north", "east");
 
   public ClusterSpec {
-    require(sites >= 1 && sites <= MOST_SITES, "a local cluster has from 1 to 400 sites");
+    require(sites >= 1 && sites <= MOST_SITES, "a local cluster has from 1 to 1,000 sites");
     require(coordinators >= 1 && coordinators <= 99, "there are from 1 to 99 coordinators");
     require(beatMs >= 10 && beatMs <= 10_000, "a beat lasts from 10 to 10000 ms");
     require(roundTripMs >= 0, "a round trip can't be negative");

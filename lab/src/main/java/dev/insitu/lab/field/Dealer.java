@@ -1,6 +1,7 @@
 package dev.insitu.lab.field;
 
 import dev.insitu.lab.cluster.LocalNode;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
@@ -26,6 +27,7 @@ final class Dealer {
   private final Host host;
   private final Piles piles;
   private final Traffic traffic;
+  private final Mediation mediation;
   private final Observations observations;
   private final List<Rule> rules = new ArrayList<>();
   private final List<Parcels> hands = new ArrayList<>();
@@ -37,6 +39,7 @@ final class Dealer {
         .forEach(change -> Optional.ofNullable(change.rule()).ifPresent(rules::add));
     this.host = host;
     this.piles = piles;
+    this.mediation = programme.mediation();
     this.traffic = programme.traffic(host.fleet().siteCount());
     this.observations = new Observations(host.fleet(), programme);
   }
@@ -91,7 +94,7 @@ final class Dealer {
         if (call.time() < receipt.fromMs() || call.time() > receipt.untilMs()) {
           throw new IllegalStateException("the traffic of s" + site + " does not fit " + receipt);
         }
-        byte[] parcel = observations.call(site, receipt.first() + i, call, receipt);
+        byte[] parcel = observations.call(site, receipt.first() + i, call, mediation, receipt);
         for (int keying = 0; keying < piles.keyings.size(); keying++) {
           give(keying, piles.keyings.get(keying).keyOf(call), parcel);
         }
@@ -118,7 +121,9 @@ final class Dealer {
   }
 
   private void give(int keying, String key, byte[] parcel) {
-    Piles.Place place = piles.placeOf(keying, key);
-    hands.get(place.checker()).add(place.pile(), parcel);
+    if (piles.checks(key)) {
+      Piles.Place place = piles.placeOf(keying, key);
+      hands.get(place.checker()).add(place.pile(), parcel);
+    }
   }
 }

@@ -49,14 +49,18 @@ public final class Examiner {
   /**
    * @param faults with times that count from the start. The programme's kills need not be given.
    * @param lost machines that are gone. Keys with a call at a site that they fed are left out.
+   * @param oneIn checks the hot number and one in so many of the other keys
    */
-  public Examiner(Host host, List<Fault> faults, List<String> lost) throws IOException {
+  public Examiner(Host host, List<Fault> faults, List<String> lost, int oneIn) throws IOException {
+    if (oneIn < 1) {
+      throw new IllegalArgumentException("check one key in 1 or more");
+    }
     this.lost = lost;
     this.host = host;
     this.programme = host.programme();
     this.faults = Stream.concat(programme.faults().stream(), faults.stream()).toList();
     this.script = host.fleet().script();
-    this.piles = new Piles(host.fleet(), programme, lost);
+    this.piles = new Piles(host.fleet(), programme, lost, oneIn);
     this.observations = new Observations(host.fleet(), programme);
     this.pileFolder = host.file("piles");
   }

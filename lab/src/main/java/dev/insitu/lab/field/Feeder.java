@@ -42,7 +42,12 @@ final class Feeder implements Crew.Job {
   public void run() throws IOException, InterruptedException {
     Traffic traffic = programme.traffic(host.fleet().siteCount());
     try (Parcels receipts = new Parcels(host.receipts(site))) {
-      new Sender(members, crew, Fleet.clockErrorMs("s" + site), ack -> keep(ack, receipts))
+      new Sender(
+              members,
+              crew,
+              Fleet.clockErrorMs("s" + site),
+              programme.mediation(),
+              ack -> keep(ack, receipts))
           .play(traffic.atSite(site, 0), programme.startMs(), () -> false);
     }
     Clock.sleepUntil(programme.startMs() + programme.endMs());

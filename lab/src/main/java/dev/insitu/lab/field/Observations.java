@@ -3,6 +3,7 @@ package dev.insitu.lab.field;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.lab.client.Answers;
 import dev.insitu.lab.history.History;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.ByteReader;
@@ -13,6 +14,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import dev.insitu.site.store.SavedEvent;
+import java.util.ArrayList;
 import java.util.List;
 
 /** The encoding of what clients saw, on its way into the {@link History} of whoever checks it. */
@@ -22,8 +24,11 @@ public final class Observations {
   private static final int STATUS = 2;
   private static final int UNKNOWN = 3;
 
-  /** Generated scores have four decimals. */
+  /** Most generated scores have four decimals. */
   private static final double SCORE_STEPS = 10_000;
+
+  /** Stands before the bits of any other score. */
+  private static final int FINER = 10_001;
 
   /** Its acknowledgement's time counts from the start of the run. */
   private record Call(SavedEvent saved, long ackedAtMs) {}
@@ -43,8 +48,8 @@ public final class Observations {
   }
 
   /** A generated call, as it was saved under this receipt. */
-  byte[] call(int site, long seq, Event call, Receipt receipt) {
-    Event dated = new Event(call.time() + receipt.offsetMs(), call.site(), call.values());
+  byte[] call(int site, long seq, Event call, Mediation mediation, Receipt receipt) {
+    Event dated = mediation.recordOf(call, receipt.offsetMs());
     return call(site, new SavedEvent(seq, receipt.savedAtMs(), dated), receipt.ackedAtMs());
   }
 
@@ -62,12 +67,28 @@ public final class Observations {
       if (value instanceof Value.Text number) {
         out.writeVarLong(Long.parseLong(number.text()));
       } else if (value instanceof Value.Chance score) {
-        out.writeVarLong(Math.round(score.probability() * SCORE_STEPS));
+        writeScore(score.probability(), out);
       } else {
         out.writeVarLong(((Value.Int) value).number());
       }
     }
     return out.toByteArray();
+  }
+
+  private static void writeScore(double score, ByteWriter out) {
+    long steps = Math.round(score * SCORE_STEPS);
+    if (steps / SCORE_STEPS == score) {
+      out.writeVarLong(steps);
+    } else {
+      out.writeVarLong(FINER);
+      out.writeVarLong(Double.doubleToLongBits(score));
+    }
+  }
+
+  private static Value readScore(ByteReader in) {
+    long steps = in.readVarLong();
+    return new Value.Chance(
+        steps == FINER ? Double.longBitsToDouble(in.readVarLong()) : steps / SCORE_STEPS);
   }
 
   /** Says that a key has a call whose receipt is lost, so that it can't be checked. */
@@ -175,12 +196,16 @@ public final class Observations {
     String site = sites.get(in.readVarInt());
     long seq = in.readVarLong();
     List<Value> values =
-        List.of(
-            new Value.Text("+" + in.readVarLong()),
-            new Value.Text("+" + in.readVarLong()),
-            new Value.Int(in.readVarLong()),
-            new Value.Chance(in.readVarLong() / SCORE_STEPS),
-            new Value.Chance(in.readVarLong() / SCORE_STEPS));
+        new ArrayList<>(
+            List.of(
+                new Value.Text("+" + in.readVarLong()),
+                new Value.Text("+" + in.readVarLong()),
+                new Value.Int(in.readVarLong()),
+                readScore(in),
+                readScore(in)));
+    if (in.hasMore()) {
+      values.add(new Value.Int(in.readVarLong()));
+    }
     return new Call(new SavedEvent(seq, savedAtMs, new Event(timeMs, site, values)), ackedAtMs);
   }
 

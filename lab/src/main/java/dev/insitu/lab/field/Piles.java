@@ -1,7 +1,7 @@
 package dev.insitu.lab.field;
 
 import dev.insitu.lab.cluster.LocalNode;
-import dev.insitu.lab.traffic.TrafficSpec;
+import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.rules.Rule;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.io.IOException;
@@ -24,12 +24,14 @@ final class Piles {
 
   private final List<Place> places = new ArrayList<>();
   private final int[] counts;
+  private final int oneIn;
 
   /** A pile, by its machine's position among the checkers and its number there. */
   record Place(int checker, int pile) {}
 
-  /** Lost machines get no piles. */
-  Piles(Fleet fleet, Programme programme, List<String> lost) throws IOException {
+  /** Lost machines get no piles, and only one key in so many is checked. */
+  Piles(Fleet fleet, Programme programme, List<String> lost, int oneIn) throws IOException {
+    this.oneIn = oneIn;
     List<LocalNode> members =
         fleet.members().stream().filter(it -> !lost.contains(fleet.hostOf(it.name()))).toList();
     checkers = fleet.hosts(members);
@@ -37,7 +39,7 @@ final class Piles {
     fleet.rules().forEach(rule -> byColumn.putIfAbsent(rule.keyColumn(), rule));
     keyings = List.copyOf(byColumn.values());
     counts = new int[checkers.size()];
-    long events = programme.spanMs() * programme.phones() / TrafficSpec.phonesFor(1000);
+    long events = programme.calls() / oneIn;
     long perMember = 1 + events / EVENTS_IN_A_PILE / members.size();
     for (LocalNode member : members) {
       int checker = checkers.indexOf(fleet.hostOf(member.name()));
@@ -46,6 +48,11 @@ final class Piles {
         counts[checker] += keyings.size();
       }
     }
+  }
+
+  boolean checks(String key) {
+    return HashCommon.murmurHash3((long) key.hashCode()) % oneIn == 0
+        || key.equals(Traffic.HOT_NUMBER);
   }
 
   Place placeOf(int keying, String key) {

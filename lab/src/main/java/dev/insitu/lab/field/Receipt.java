@@ -15,7 +15,7 @@ import java.util.stream.LongStream;
  * What is kept of a saved batch. With the seed it gives back every event as the site saved it.
  *
  * @param fromMs the traffic's time of its first call, and {@code untilMs} of its last
- * @param offsetMs the saved time of each call, less its time in the traffic
+ * @param offsetMs the saved time of a call whose record is not late, less its time in the traffic
  * @param ackedAtMs from the start of the run, as all times of observation
  */
 record Receipt(
@@ -29,14 +29,12 @@ record Receipt(
 
   static Receipt of(Sender.Ack ack, long startMs) {
     SavedEvent first = ack.events().get(0);
-    long untilMs = ack.dueMs() - startMs;
-    long offsetMs = ack.events().get(ack.events().size() - 1).event().time() - untilMs;
     return new Receipt(
-        first.event().time() - offsetMs,
-        untilMs,
+        ack.calls().get(0).time(),
+        ack.dueMs() - startMs,
         first.seq(),
         ack.events().size(),
-        offsetMs,
+        ack.offsetMs(),
         first.savedAtMs(),
         ack.atMs() - startMs);
   }

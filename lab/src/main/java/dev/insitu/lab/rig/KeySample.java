@@ -5,7 +5,6 @@ import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.history.Violation;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.lab.traffic.TrafficSpec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
@@ -21,10 +20,12 @@ import java.util.stream.Collectors;
 
 /**
  * The keys whose alerts are checked against the reference: all planted ones, the hot number, and a
- * random share of the rest that has about a million calls for each column of keys.
+ * random share of the rest that has about a million calls for each column of keys, or fewer under
+ * many rules.
  */
 final class KeySample {
   private static final long CALLS = 1_000_000;
+  private static final int RULES_AT_FULL_SIZE = 20;
 
   private final Timetable timetable;
   private final List<Rule> rules;
@@ -36,9 +37,8 @@ final class KeySample {
     this.timetable = timetable;
     this.rules = rules;
     this.columns = rules.stream().mapToInt(Rule::keyColumn).distinct().toArray();
-    RigSpec.Calls calls = timetable.spec().calls();
-    long fullMs = calls.spanMs() + timetable.pastMs() / CallFeed.HARMLESS_ONE_IN;
-    this.oneIn = (int) (1 + fullMs * calls.phones() / TrafficSpec.phonesFor(1000) / CALLS);
+    long mostCalls = CALLS / (1 + rules.size() / RULES_AT_FULL_SIZE);
+    this.oneIn = (int) (1 + timetable.savedCalls() / mostCalls);
     this.observations = new Observations(timetable.traffic().sites(), timetable.startMs());
   }
 

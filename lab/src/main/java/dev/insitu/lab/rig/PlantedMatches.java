@@ -16,6 +16,7 @@ import java.util.stream.Collectors;
  * That is so light that its site only claims the key, and the coordinators must ask for the event.
  */
 final class PlantedMatches {
+  static final String RULE = "premium_roaming";
   static final int CALLS = 3;
 
   private static final long APART_MS = 5_000;

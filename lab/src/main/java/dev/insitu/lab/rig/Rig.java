@@ -62,6 +62,10 @@ public final class Rig implements AutoCloseable {
     this.folder = folder.toAbsolutePath();
     this.spec = spec;
     this.rules = Script.parse(Files.readString(rulesFile)).rules();
+    if (rules.stream().noneMatch(rule -> rule.name().equals(PlantedMatches.RULE))) {
+      throw new IllegalArgumentException(
+          "the rules need the examples' " + PlantedMatches.RULE + ", whose matches are timed");
+    }
     this.out = out;
     this.cores = new Cores(machines.coordinatorCores());
     ClusterSpec shape =
@@ -73,7 +77,7 @@ public final class Rig implements AutoCloseable {
             Topology.DEFAULT_BEAT_MS,
             machines.roundTripMs(),
             machines.siteMegabits(),
-            ClusterSpec.MOST_SITES - spec.calls().sites(),
+            Math.max(0, RigSpec.USUAL_SITES - spec.calls().sites()),
             1);
     this.cluster = LocalCluster.prepare(folder, shape, out);
     this.coordinators = new Coordinators(cluster, machines, cores);

@@ -4,16 +4,25 @@ import dev.insitu.lab.cluster.shaper.Noise;
 import dev.insitu.lab.field.Outage;
 import dev.insitu.lab.field.Slowdown;
 import dev.insitu.lab.history.Fault;
+import dev.insitu.lab.traffic.CarrierDay;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Scenario;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** All that decides a run of the rig. Times count from the start of the measured part. */
 public record RigSpec(Calls calls, Faults faults, Machines machines) {
   /** So many phones are one core's share when a location has 24 cores for 30 million. */
   public static final int PHONES_PER_CORE = 1_250_000;
+
+  /** The same for a carrier's phones, of which such a location serves 300 million. */
+  public static final int CARRIERS_PHONES_PER_CORE = 10 * PHONES_PER_CORE;
+
+  /** Fewer sites than this have the allowances of one in so many all the same. */
+  public static final int USUAL_SITES = 400;
 
   public RigSpec {
     for (String site : faults.sites()) {
@@ -36,6 +45,7 @@ public record RigSpec(Calls calls, Faults faults, Machines machines) {
   /**
    * What the sites save.
    *
+   * @param carrier null if each phone calls every 15 s
    * @param stormAtMs negative if the storm began in the history
    * @param callers how many phones dial the hot number
    * @param historyMs how much of the past is loaded first
@@ -45,6 +55,8 @@ public record RigSpec(Calls calls, Faults faults, Machines machines) {
       long seed,
       int sites,
       int phones,
+      @Nullable CarrierDay carrier,
+      Mediation mediation,
       Scenario storm,
       long stormAtMs,
       long hotAtMs,
@@ -54,7 +66,7 @@ public record RigSpec(Calls calls, Faults faults, Machines machines) {
       long spanMs,
       int matchesPerSecond) {
     public Calls {
-      require(phones >= 1 && phones <= 100_000_000, "phones must be from 1 to 100,000,000");
+      require(phones >= 1 && phones <= 1_000_000_000, "phones must be from 1 to a billion");
       require(callers >= 1, "there must be a caller");
       require(historyMs >= 0 && historyMs <= 3_000_000, "the history lasts from 0 to 3000 s");
       require(historySpeed >= 1, "the history's speed is at least 1");

@@ -71,7 +71,7 @@ final class Scoreboard {
     sightings.add(new KeySample.Sighting(coordinator, offset, record, atMs));
     if (record instanceof Command.Alert alert) {
       named(alert.unheard(), alert.raisedAtMs(), atMs);
-      if (PlantedMatches.isPlanted(alert.key())) {
+      if (PlantedMatches.isPlanted(alert.key()) && alert.rule().equals(PlantedMatches.RULE)) {
         if (matches.alerted(alert.key(), atMs)) {
           explainIfLate(alert, atMs);
         }

@@ -3,6 +3,7 @@ package dev.insitu.lab.rig;
 import dev.insitu.lab.client.Clock;
 import dev.insitu.lab.field.Outage;
 import dev.insitu.lab.field.Slowdown;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Receipt;
@@ -74,7 +75,7 @@ final class SiteFeeder {
         outages.stream().noneMatch(it -> runMs >= it.atMs() && runMs < it.atMs() + ELECTION_MS));
     long playedMs = timetable.playedMs(nowMs);
     if (unsaved.isEmpty()) {
-      unsaved = dated(feed.take(playedMs, LARGEST_BATCH));
+      unsaved = dated(feed.take(playedMs, LARGEST_BATCH), timetable.spec().calls().mediation());
       news.get().note(SiteNews.Delay.FEED, feed.missingMs(playedMs));
     }
     if (!unsaved.isEmpty() && save(unsaved, "switch")) {
@@ -82,17 +83,15 @@ final class SiteFeeder {
     }
     while (!planted.isEmpty()
         && planted.element().time() <= playedMs
-        && save(dated(List.of(planted.element())), "planted")) {
+        && save(dated(List.of(planted.element()), Mediation.NONE), "planted")) {
       String caller = ((Value.Text) planted.remove().values().get(0)).text();
       news.get().planted().add(new SiteNews.PlantedCall(caller, Clock.nowMs()));
     }
   }
 
-  private List<Event> dated(List<Event> calls) {
+  private List<Event> dated(List<Event> calls, Mediation mediation) {
     long originMs = timetable.originMs();
-    return calls.stream()
-        .map(call -> new Event(originMs + call.time(), call.site(), call.values()))
-        .toList();
+    return calls.stream().map(call -> mediation.recordOf(call, originMs)).toList();
   }
 
   private boolean save(List<Event> calls, String source) {

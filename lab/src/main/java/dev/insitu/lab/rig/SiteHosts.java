@@ -49,7 +49,7 @@ final class SiteHosts implements AutoCloseable {
 
   /** Each site has its newest pages, and each phone its claim and its part of the indexes. */
   private static long heapMb(RigSpec.Calls calls) {
-    return 512 + 4L * calls.sites() + calls.phones() / 600;
+    return 512 + 4L * calls.sites() + calls.phones() / (calls.carrier() == null ? 600 : 4_000);
   }
 
   private void listen(Process process, Path log, Consumer<SiteNews> listener) throws IOException {

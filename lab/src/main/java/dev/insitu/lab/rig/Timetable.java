@@ -78,21 +78,32 @@ record Timetable(RigSpec spec, long startMs) {
   }
 
   Traffic traffic() {
+    return programme(pastMs() + spec.calls().spanMs()).traffic(spec.calls().sites());
+  }
+
+  /** About how many calls are saved. */
+  long savedCalls() {
+    long wholeMs = spec.calls().spanMs() + pastMs() / CallFeed.HARMLESS_ONE_IN;
+    return programme(wholeMs).calls();
+  }
+
+  private Programme programme(long spanMs) {
     RigSpec.Calls calls = spec.calls();
     return new Programme(
-            calls.seed(),
-            calls.phones(),
-            0,
-            originMs(),
-            calls.storm(),
-            Math.max(0, pastMs() + calls.stormAtMs()),
-            pastMs() + calls.hotAtMs(),
-            calls.callers(),
-            pastMs() + calls.spanMs(),
-            List.of(),
-            List.of(),
-            0)
-        .traffic(calls.sites());
+        calls.seed(),
+        calls.phones(),
+        calls.carrier() == null ? null : calls.carrier().shifted(pastMs()),
+        calls.mediation(),
+        0,
+        originMs(),
+        calls.storm(),
+        Math.max(0, pastMs() + calls.stormAtMs()),
+        pastMs() + calls.hotAtMs(),
+        calls.callers(),
+        spanMs,
+        List.of(),
+        List.of(),
+        0);
   }
 
   /** All that the checker is to know, on the wall clock. */

@@ -51,15 +51,17 @@ final class CarrierCalls implements Habit {
   private final double fromShare;
   private final double untilShare;
 
-  static List<Habit> of(TrafficSpec spec, Population population) {
+  /** The calls that raise the rate from one multiple of the usual to another. */
+  static List<Habit> of(
+      TrafficSpec spec, Population population, double fromTimes, double untilTimes) {
     double seats = (1 + SWING) * spec.harmless() * SLICE_MS / (CALL_CHANCE * spec.callGapMs());
-    if (seats > 1) {
+    if (seats * untilTimes > 1) {
       throw new IllegalArgumentException("a carrier's phones make at most 60 calls an hour");
     }
     List<Habit> habits = new ArrayList<>();
-    double from = 0;
+    double from = seats * fromTimes;
     for (int i = 0; i < HOPS.length; i++) {
-      double until = from + seats * HOP_SHARES[i];
+      double until = from + seats * (untilTimes - fromTimes) * HOP_SHARES[i];
       habits.add(new CarrierCalls(spec, population, HOPS[i], from, until));
       from = until;
     }

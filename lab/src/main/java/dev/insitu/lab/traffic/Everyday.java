@@ -38,7 +38,7 @@ final class Everyday implements Habit {
     double locals = 1 - 0.01 * spec.mobility();
     return switch (spec.scenario()) {
       case SPARSE -> List.of(new SparseCalls(spec, population));
-      case CARRIER -> CarrierCalls.of(spec, population);
+      case CARRIER -> CarrierCalls.of(spec, population, 0, 1);
       case ROAMING -> List.of(new Everyday(spec, population, Movement.TRAVEL, 0, 1));
       case THIN -> List.of(new Everyday(spec, population, Movement.SCATTER, 0, 1));
       case CROWD -> List.of(new Everyday(spec, population, Movement.FOLLOW_CROWD, 0, 1));

@@ -89,6 +89,7 @@ final class Population {
     FRAUD,
     STORM,
     HOT,
-    FLOOD
+    FLOOD,
+    ROLL_CALL
   }
 }

@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -55,15 +56,43 @@ public final class Traffic {
 
   /** Each further spec adds its scenario's plot, at its own onset, among the same phones. */
   public Traffic(TrafficSpec spec, TrafficSpec... further) {
+    this(
+        spec,
+        population ->
+            Stream.concat(
+                Everyday.of(spec, population).stream(), plots(spec, population, further)));
+  }
+
+  /**
+   * A carrier's day. Its plots are among as many phones as would make its calls at the usual 15 s
+   * apart, so that they are in the usual proportion to the calls. The specs' shares and crowds
+   * shrink with that.
+   */
+  public Traffic(TrafficSpec spec, CarrierDay day, TrafficSpec... further) {
+    this(
+        spec,
+        population ->
+            Stream.of(
+                    Everyday.of(spec, population).stream(),
+                    day.habits(spec, population),
+                    plots(spec, population, further)
+                        .<Habit>map(
+                            plot ->
+                                new CarrierDay.Limited(
+                                    plot, CarrierDay.Span.ALWAYS, spec.busyness())))
+                .flatMap(some -> some));
+  }
+
+  private static Stream<Habit> plots(TrafficSpec spec, Population population, TrafficSpec[] more) {
+    return Stream.concat(
+        Plots.of(spec, population).stream(),
+        Stream.of(more).flatMap(other -> Plots.ofScenario(other, population)));
+  }
+
+  private Traffic(TrafficSpec spec, Function<Population, Stream<Habit>> habitsOf) {
     this.spec = spec;
     this.population = new Population(spec);
-    this.habits =
-        Stream.of(
-                Everyday.of(spec, population).stream(),
-                Plots.of(spec, population).stream(),
-                Stream.of(further).flatMap(other -> Plots.ofScenario(other, population)))
-            .flatMap(some -> some)
-            .toList();
+    this.habits = habitsOf.apply(population).toList();
     this.sites = IntStream.range(0, spec.sites()).mapToObj(site -> ("s" + site).intern()).toList();
   }
 

@@ -77,6 +77,11 @@ public record TrafficSpec(
     return (int) (callsPerSecond * CALL_GAP_MS / 1000);
   }
 
+  /** A phone's calls, over those of the usual one. */
+  public double busyness() {
+    return (double) CALL_GAP_MS / callGapMs;
+  }
+
   public TrafficSpec withOnset(long newOnsetMs, int newCallers) {
     return new TrafficSpec(
         scenario,

@@ -8,6 +8,7 @@ import dev.insitu.lab.client.Crew;
 import dev.insitu.lab.cluster.JsonFiles;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.lab.history.History;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
@@ -47,6 +48,8 @@ class ExaminerTest {
       new Programme(
           1,
           1_000,
+          null,
+          Mediation.NONE,
           0,
           START_MS,
           Scenario.STORM,
@@ -195,7 +198,7 @@ class ExaminerTest {
       List<CompletableFuture<Void>> checks = new ArrayList<>();
       for (Host host : hosts) {
         shelves.add(new Shelf(host.fleet()).offer(host));
-        checks.add(crew.start(() -> new Examiner(host, List.of(), lost).check(step -> {})));
+        checks.add(crew.start(() -> new Examiner(host, List.of(), lost, 1).check(step -> {})));
       }
       crew.await(CompletableFuture.allOf(checks.toArray(CompletableFuture[]::new)));
       return new FieldReport(watching).toText(List.of());
