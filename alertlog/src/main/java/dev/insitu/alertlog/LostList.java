@@ -68,7 +68,7 @@ public record LostList(
    */
   public Optional<ListEntry> annotated(ListRows rows, Change entry, ListPage page) {
     ListEntry own = head.getVersion().getNumber() == 0 ? null : rows.editRow(entry.entry());
-    ListEntry.Builder edit = ListEntry.newBuilder().setText(entry.text()).setPresent(true);
+    ListEntry.Builder edit = entry.toEdit();
     boolean isOnTop = false;
     if (own != null && ListRows.counts(head, own)) {
       long editedIn = own.getExpiryOf() > 0 ? own.getExpiryOf() : own.getVersion().getNumber();

@@ -1,6 +1,6 @@
 package dev.insitu.cli;
 
-import dev.insitu.reference.trace.FileForm;
+import dev.insitu.ingest.file.FileForm;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

@@ -1,6 +1,6 @@
 package dev.insitu.cli;
 
-import dev.insitu.reference.trace.Lines;
+import dev.insitu.ingest.file.Lines;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;

@@ -5,10 +5,10 @@ import static java.nio.charset.StandardCharsets.UTF_16;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.ingest.ListFile;
-import dev.insitu.reference.trace.EventFile;
-import dev.insitu.reference.trace.FileForm;
-import dev.insitu.reference.trace.Lines;
-import dev.insitu.reference.trace.TraceException;
+import dev.insitu.ingest.file.EventFile;
+import dev.insitu.ingest.file.FileForm;
+import dev.insitu.ingest.file.Lines;
+import dev.insitu.ingest.file.TraceException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import java.io.ByteArrayInputStream;

@@ -15,6 +15,7 @@ import dev.insitu.alertlog.store.StateMap;
 import dev.insitu.alertlog.store.StateMaps;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.CommandBody;
@@ -284,7 +285,8 @@ public final class ListHandler implements StateHandler {
     rows.scanFeed(
         floor.getNumber(),
         edit -> {
-          boolean uploaded = rows.isIn(commit.getBase(), edit.getTextBytes().toByteArray());
+          Optional<Change> own = rows.find(commit.getBase(), edit.getTextBytes().toByteArray());
+          boolean uploaded = own.isPresent();
           // A recovery logs its own entries' expiries before its commit.
           boolean isOwn = uploaded && commit.getLacksReasons();
           // Those that give way stay edits, since the upload's difference may lack their entries.
@@ -292,9 +294,8 @@ public final class ListHandler implements StateHandler {
             write(
                 batch,
                 rows,
-                ListEntry.newBuilder()
-                    .setText(edit.getText())
-                    .setPresent(uploaded)
+                own.orElse(Change.of(edit.getText(), false))
+                    .toEdit()
                     .setVersion(edit.getVersion())
                     .build());
           } else if (uploaded

@@ -185,21 +185,18 @@ public final class ListRows {
     if (edit != null && counts(head, edit)) {
       return Optional.of(edit).filter(ListEntry::getPresent);
     }
-    return isIn(head.getBase(), entry) ? Optional.of(uploaded(head, text)) : Optional.empty();
+    return find(head.getBase(), entry).map(found -> uploaded(head, found));
   }
 
-  private static ListEntry uploaded(ListHead head, String text) {
-    return ListEntry.newBuilder()
-        .setText(text)
-        .setPresent(true)
-        .setVersion(head.getBaseVersion())
-        .build();
+  private static ListEntry uploaded(ListHead head, Change entry) {
+    return entry.toEdit().setVersion(head.getBaseVersion()).build();
   }
 
-  boolean isIn(ListRun run, byte[] entry) {
+  Optional<Change> find(ListRun run, byte[] entry) {
     int number = pieceOf(run, entry);
-    return number < run.getPieces()
-        && new ChangeReader(piece(run.getId(), number)).seek(entry, entry.length);
+    ChangeReader reader =
+        new ChangeReader(number < run.getPieces() ? piece(run.getId(), number) : NOTHING);
+    return reader.seek(entry, entry.length) ? Optional.of(reader.change()) : Optional.empty();
   }
 
   /** The first piece that ends at or after the entry, or else the number of pieces. */
@@ -224,7 +221,7 @@ public final class ListRows {
       Change next = all.next();
       ListEntry edit =
           head.getVersion().equals(head.getBase().getFloor()) ? null : editRow(next.entry());
-      page.add(edit != null && counts(head, edit) ? edit : uploaded(head, next.text()));
+      page.add(edit != null && counts(head, edit) ? edit : uploaded(head, next));
     }
     return page;
   }
@@ -253,7 +250,7 @@ public final class ListRows {
           for (ListEntry edit : edits) {
             last[0] = edit.getTextBytes().toByteArray();
             if (counts(head, edit)) {
-              page.add(new Change(last[0], edit.getPresent()));
+              page.add(Change.of(edit));
             }
           }
           return edits.isEmpty() ? null : page.toBytes().toByteArray();

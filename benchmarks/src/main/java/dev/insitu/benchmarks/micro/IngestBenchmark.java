@@ -2,9 +2,9 @@ package dev.insitu.benchmarks.micro;
 
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
+import dev.insitu.ingest.file.Cells;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.reference.trace.Cells;
 import dev.insitu.rules.Event;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;

@@ -32,7 +32,7 @@ public final class ListDigest {
     }
     long digest = 0;
     for (Iterator<Change> entries = rows.entriesAfter(own, new byte[0]); entries.hasNext(); ) {
-      digest += KeyedHash.shared(entries.next().text());
+      digest += entries.next().digest();
     }
     return digest == saved.getDigest();
   }

@@ -2,7 +2,7 @@ package dev.insitu.cli.events;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.insitu.reference.trace.Lines;
+import dev.insitu.ingest.file.Lines;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 

@@ -1,8 +1,8 @@
 package dev.insitu.cli.events;
 
-import dev.insitu.reference.trace.EventFile;
-import dev.insitu.reference.trace.Lines;
-import dev.insitu.reference.trace.TraceException;
+import dev.insitu.ingest.file.EventFile;
+import dev.insitu.ingest.file.Lines;
+import dev.insitu.ingest.file.TraceException;
 
 /**
  * The first good row of a followed file. A bad one, such as a row of units, may be the same in

@@ -1,9 +1,9 @@
 package dev.insitu.cli.events;
 
-import dev.insitu.reference.trace.EventFile;
-import dev.insitu.reference.trace.FileForm;
-import dev.insitu.reference.trace.Lines;
-import dev.insitu.reference.trace.TraceException;
+import dev.insitu.ingest.file.EventFile;
+import dev.insitu.ingest.file.FileForm;
+import dev.insitu.ingest.file.Lines;
+import dev.insitu.ingest.file.TraceException;
 import dev.insitu.rules.Schema;
 import java.io.Closeable;
 import java.io.IOException;

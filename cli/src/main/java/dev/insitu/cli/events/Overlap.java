@@ -1,7 +1,7 @@
 package dev.insitu.cli.events;
 
-import dev.insitu.reference.trace.EventFile;
-import dev.insitu.reference.trace.Lines;
+import dev.insitu.ingest.file.EventFile;
+import dev.insitu.ingest.file.Lines;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;

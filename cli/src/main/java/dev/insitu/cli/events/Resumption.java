@@ -1,9 +1,9 @@
 package dev.insitu.cli.events;
 
 import dev.insitu.cli.events.Overlap.Kind;
-import dev.insitu.reference.trace.EventFile;
-import dev.insitu.reference.trace.Lines;
-import dev.insitu.reference.trace.TraceException;
+import dev.insitu.ingest.file.EventFile;
+import dev.insitu.ingest.file.Lines;
+import dev.insitu.ingest.file.TraceException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.BitSet;

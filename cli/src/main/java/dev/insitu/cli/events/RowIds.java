@@ -3,7 +3,7 @@ package dev.insitu.cli.events;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.host.config.Digests;
-import dev.insitu.reference.trace.EventFile;
+import dev.insitu.ingest.file.EventFile;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;

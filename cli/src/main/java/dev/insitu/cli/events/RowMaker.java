@@ -1,6 +1,6 @@
 package dev.insitu.cli.events;
 
-import dev.insitu.reference.trace.EventFile;
+import dev.insitu.ingest.file.EventFile;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.Objects;

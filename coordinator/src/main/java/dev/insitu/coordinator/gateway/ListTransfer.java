@@ -252,7 +252,7 @@ final class ListTransfer {
   }
 
   private void add(ListEntry edit, ChangeWriter changes, ListEdits.Builder edits) {
-    changes.add(new Change(edit.getTextBytes().toByteArray(), edit.getPresent()));
+    changes.add(Change.of(edit));
     if (edit.hasExpiresMs()) {
       edits.putExpiries(edit.getText(), edit.getExpiresMs());
     }

@@ -2,10 +2,10 @@ package dev.insitu.lab.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.insitu.ingest.file.Cells;
 import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.reference.trace.Cells;
 import dev.insitu.rules.Event;
 import dev.insitu.site.store.SavedEvent;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.ingest.TimeColumn;
-import dev.insitu.reference.trace.FileForm;
+import dev.insitu.ingest.file.FileForm;
 import dev.insitu.reference.trace.Trace;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;

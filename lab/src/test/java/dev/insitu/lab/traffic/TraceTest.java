@@ -3,8 +3,8 @@ package dev.insitu.lab.traffic;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.ingest.file.TraceException;
 import dev.insitu.reference.trace.Trace;
-import dev.insitu.reference.trace.TraceException;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;

@@ -12,6 +12,11 @@ public final class ChangeReader {
   private int position;
   private int length;
   private boolean present;
+  private boolean readsRows;
+
+  // Where the first row since the last mark has its bytes, and this change its values. -1 is none.
+  private int modelAt = -1;
+  private int valuesAt = -1;
 
   public ChangeReader(byte[] bytes) {
     this.bytes = bytes;
@@ -30,14 +35,56 @@ public final class ChangeReader {
     if (position == bytes.length) {
       return false;
     }
-    present = bytes[position + 1] != 0;
-    position += present ? 0 : 2;
+    present = true;
+    for (; bytes[position + 1] == 0; position += 2) {
+      if (bytes[position] == ChangeWriter.REMOVAL) {
+        present = false;
+      } else {
+        readsRows = bytes[position] == ChangeWriter.ROWS_BEGIN;
+        modelAt = -1;
+      }
+    }
     int shared = bytes[position++] & 0xFF;
     int own = bytes[position++] & 0xFF;
     System.arraycopy(bytes, position, entry, shared, own);
     position += own;
     length = shared + own;
+    valuesAt = -1;
+    if (readsRows && present) {
+      passValues();
+    }
     return true;
+  }
+
+  private void passValues() {
+    int head = numberAt(position);
+    valuesAt = head % 2 == 0 ? position : position - head / 2;
+    position = afterNumber(position);
+    if (head % 2 == 0) {
+      position = afterNumber(position);
+      modelAt = modelAt < 0 ? position : modelAt;
+      position += head / 2;
+    }
+  }
+
+  private int numberAt(int at) {
+    return bytes[at] >= 0 ? bytes[at] : (bytes[at] & 0x7F) << 8 | (bytes[at + 1] & 0xFF);
+  }
+
+  private int afterNumber(int at) {
+    return at + (bytes[at] >= 0 ? 1 : 2);
+  }
+
+  private byte[] values() {
+    if (valuesAt < 0) {
+      return Change.NO_VALUES;
+    }
+    int own = numberAt(valuesAt) / 2;
+    int sharedAt = afterNumber(valuesAt);
+    int shared = numberAt(sharedAt);
+    byte[] values = Arrays.copyOfRange(bytes, modelAt, modelAt + shared + own);
+    System.arraycopy(bytes, afterNumber(sharedAt), values, shared, own);
+    return values;
   }
 
   /**
@@ -71,6 +118,6 @@ public final class ChangeReader {
   }
 
   public Change change() {
-    return new Change(Arrays.copyOf(entry, length), present);
+    return new Change(Arrays.copyOf(entry, length), present, values());
   }
 }

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -84,14 +85,24 @@ public final class Changes {
 
   /** One change for each entry: that of the first layer that has one. */
   public static Iterator<Change> merge(List<Iterator<Change>> layers) {
+    return merge(layers, hidden -> {});
+  }
+
+  /** The same, and it hands on each change that it passes over. */
+  public static Iterator<Change> merge(List<Iterator<Change>> layers, Consumer<Change> hidden) {
     if (layers.size() <= 1) {
       return layers.isEmpty() ? Collections.emptyIterator() : layers.get(0);
     }
     int half = layers.size() / 2;
     return join(
-        merge(layers.subList(0, half)),
-        merge(layers.subList(half, layers.size())),
-        (upper, lower) -> upper == null ? lower : upper);
+        merge(layers.subList(0, half), hidden),
+        merge(layers.subList(half, layers.size()), hidden),
+        (upper, lower) -> {
+          if (upper != null && lower != null) {
+            hidden.accept(lower);
+          }
+          return upper == null ? lower : upper;
+        });
   }
 
   /** What turns the entries of one list into those of another. */
@@ -100,7 +111,11 @@ public final class Changes {
         before,
         after,
         (old, wanted) ->
-            old == null ? wanted : wanted == null ? new Change(old.entry(), false) : null);
+            old == null
+                ? wanted
+                : wanted == null
+                    ? new Change(old.entry(), false)
+                    : Arrays.equals(old.values(), wanted.values()) ? null : wanted);
   }
 
   /** Gives what becomes of an entry, which at least one side has. */

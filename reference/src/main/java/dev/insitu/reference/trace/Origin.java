@@ -1,5 +1,6 @@
 package dev.insitu.reference.trace;
 
+import dev.insitu.ingest.file.EventFile;
 import dev.insitu.rules.KeyedHash;
 
 /** Where a row stands in the user's file, and what it holds there. A sorted copy keeps this. */

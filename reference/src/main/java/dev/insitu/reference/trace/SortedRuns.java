@@ -1,6 +1,10 @@
 package dev.insitu.reference.trace;
 
 import dev.insitu.ingest.TimeColumn;
+import dev.insitu.ingest.file.Cells;
+import dev.insitu.ingest.file.EventFile;
+import dev.insitu.ingest.file.FileForm;
+import dev.insitu.ingest.file.Lines;
 import dev.insitu.rules.Schema;
 import java.io.Closeable;
 import java.io.IOException;

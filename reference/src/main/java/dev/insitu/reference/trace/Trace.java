@@ -1,6 +1,11 @@
 package dev.insitu.reference.trace;
 
 import dev.insitu.ingest.TimeColumn;
+import dev.insitu.ingest.file.Cells;
+import dev.insitu.ingest.file.EventFile;
+import dev.insitu.ingest.file.FileForm;
+import dev.insitu.ingest.file.Lines;
+import dev.insitu.ingest.file.TraceException;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.io.Closeable;

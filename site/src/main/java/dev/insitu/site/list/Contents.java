@@ -59,31 +59,36 @@ final class Contents {
     below = null;
   }
 
-  /** Whether the text is an entry, or with {@code prefix} begins with one. */
-  boolean contains(String text, boolean prefix) {
+  /** The entry that is the text, or with {@code prefix} the longest that begins it. */
+  @Nullable Change find(String text, boolean prefix) {
     // One character more than any entry has, so that a cut through a pair of surrogates comes too
     // late to match.
     byte[] bytes =
         text.substring(0, Math.min(text.length(), ListEntries.MOST_BYTES + 1)).getBytes(UTF_8);
-    long hash = EntryHash.START;
-    for (int length = 1; length <= Math.min(bytes.length, ListEntries.MOST_BYTES); length++) {
-      hash = EntryHash.next(hash, bytes[length - 1]);
-      if ((prefix || length == bytes.length) && has(bytes, length, hash)) {
-        return true;
-      }
+    int longest = Math.min(bytes.length, ListEntries.MOST_BYTES);
+    if (!prefix) {
+      return longest < bytes.length ? null : find(bytes, longest, EntryHash.of(bytes, longest));
     }
-    return false;
+    long[] hashes = new long[longest + 1];
+    hashes[0] = EntryHash.START;
+    for (int length = 1; length <= longest; length++) {
+      hashes[length] = EntryHash.next(hashes[length - 1], bytes[length - 1]);
+    }
+    Change found = null;
+    for (int length = longest; length > 0 && found == null; length--) {
+      found = find(bytes, length, hashes[length]);
+    }
+    return found;
   }
 
-  private boolean has(byte[] text, int length, long hash) {
+  private @Nullable Change find(byte[] text, int length, long hash) {
     for (Contents at = this; at != null; at = at.below) {
-      Layer.Finding finding =
-          at.unfinishedCopy ? Layer.Finding.UNKNOWN : at.layer.find(text, length, hash);
-      if (finding != Layer.Finding.UNKNOWN) {
-        return finding == Layer.Finding.PRESENT;
+      Change change = at.unfinishedCopy ? null : at.layer.find(text, length, hash);
+      if (change != null) {
+        return change.present() ? change : null;
       }
     }
-    return false;
+    return null;
   }
 
   /** From the top down, with any unfinished copy. */

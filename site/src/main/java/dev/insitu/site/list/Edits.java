@@ -55,14 +55,14 @@ final class Edits implements Layer {
   }
 
   @Override
-  public Finding find(byte[] text, int length, long hash) {
+  public @Nullable Change find(byte[] text, int length, long hash) {
     for (Edit edit = table.newestByHash.get(hash); edit != null; edit = edit.older()) {
       byte[] entry = edit.change().entry();
       if (edit.number() < count && Arrays.equals(entry, 0, entry.length, text, 0, length)) {
-        return edit.change().present() ? Finding.PRESENT : Finding.REMOVED;
+        return edit.change();
       }
     }
-    return Finding.UNKNOWN;
+    return null;
   }
 
   @Override

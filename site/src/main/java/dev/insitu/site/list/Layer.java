@@ -2,17 +2,15 @@ package dev.insitu.site.list;
 
 import dev.insitu.protocol.list.Change;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /** Some changes of a list, which hide what the layers below say of the same entries. */
 interface Layer {
-  enum Finding {
-    PRESENT,
-    REMOVED,
-    UNKNOWN
-  }
-
-  /** Looks up the first {@code length} bytes of a text, whose {@link EntryHash} is given. */
-  Finding find(byte[] text, int length, long hash);
+  /**
+   * The change of the first {@code length} bytes of a text, whose {@link EntryHash} is given, if it
+   * has one.
+   */
+  @Nullable Change find(byte[] text, int length, long hash);
 
   /** Its changes in order, from about this entry on. */
   Iterator<Change> changesFrom(byte[] entry);

@@ -112,7 +112,7 @@ public final class SiteLists {
 
   boolean passes(ListTest test, long seq, String text) {
     HeldList list = filled.contains(test.list()) ? lists.get(test.list()) : null;
-    return list != null && list.at(seq).contains(text, test.prefix());
+    return list != null && list.at(seq).find(text, test.prefix()) != null;
   }
 
   /**

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sorted changes that lie on the member's pages. The heap holds a Bloom filter and the first entry
@@ -114,14 +115,12 @@ final class SortedRun implements Layer {
   }
 
   @Override
-  public Finding find(byte[] text, int length, long hash) {
+  public @Nullable Change find(byte[] text, int length, long hash) {
     if (!lengths.get(length) || (~filter[wordOf(hash)] & bitsOf(hash)) != 0) {
-      return Finding.UNKNOWN;
+      return null;
     }
     ChangeReader reader = new ChangeReader(block(blockOf(text, length)));
-    return !reader.seek(text, length)
-        ? Finding.UNKNOWN
-        : reader.isPresent() ? Finding.PRESENT : Finding.REMOVED;
+    return reader.seek(text, length) ? reader.change() : null;
   }
 
   @Override

@@ -102,7 +102,7 @@ class SiteListsTest {
         .map(
             seq ->
                 Stream.of("a", "b")
-                    .filter(text -> member.lists.named(LIST).at(seq).contains(text, false))
+                    .filter(text -> member.lists.named(LIST).at(seq).find(text, false) != null)
                     .collect(Collectors.joining()))
         .containsExactly("ab", "b", "", "a");
     assertThat(member.lists.entries(LIST, "", 10)).containsExactly("a");

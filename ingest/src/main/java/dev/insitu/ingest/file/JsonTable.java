@@ -1,4 +1,4 @@
-package dev.insitu.reference.trace;
+package dev.insitu.ingest.file;
 
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonParser;

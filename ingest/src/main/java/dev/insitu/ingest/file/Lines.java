@@ -1,4 +1,4 @@
-package dev.insitu.reference.trace;
+package dev.insitu.ingest.file;
 
 import dev.insitu.ingest.GzipMembers;
 import dev.insitu.ingest.TextFile;

@@ -1,4 +1,4 @@
-package dev.insitu.reference.trace;
+package dev.insitu.ingest.file;
 
 import dev.insitu.ingest.BadValue;
 import dev.insitu.ingest.ColumnNames;
@@ -175,7 +175,7 @@ public final class EventFile implements Closeable {
     }
   }
 
-  void requireTimeAndSite() {
+  public void requireTimeAndSite() {
     form.timeColumns().forEach(this::require);
     if (form.site() == null) {
       require("site");
@@ -350,7 +350,7 @@ public final class EventFile implements Closeable {
     return eventAt(timeMs());
   }
 
-  Event eventAt(long timeMs) {
+  public Event eventAt(long timeMs) {
     return new Event(timeMs, site(), valuesOf(cells()));
   }
 

@@ -1,4 +1,4 @@
-package dev.insitu.reference.trace;
+package dev.insitu.ingest.file;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;

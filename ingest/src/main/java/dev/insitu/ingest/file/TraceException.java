@@ -1,4 +1,4 @@
-package dev.insitu.reference.trace;
+package dev.insitu.ingest.file;
 
 /** A mistake in a file of events, with its line and the reason. */
 public sealed class TraceException extends IllegalArgumentException {

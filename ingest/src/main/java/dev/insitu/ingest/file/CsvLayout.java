@@ -1,4 +1,4 @@
-package dev.insitu.reference.trace;
+package dev.insitu.ingest.file;
 
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
