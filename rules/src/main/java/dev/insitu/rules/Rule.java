@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
@@ -44,7 +45,8 @@ public record Rule(
     String text,
     List<Total> totals,
     boolean fromNow,
-    Optional<Severity> severity) {
+    Optional<Severity> severity,
+    Optional<Action> action) {
 
   /** A rule that is only evaluated, and never shown. */
   public Rule(
@@ -71,6 +73,7 @@ public record Rule(
         text,
         List.of(),
         false,
+        Optional.empty(),
         Optional.empty());
   }
 
@@ -210,7 +213,8 @@ public record Rule(
                     text,
                     totals,
                     fromNow,
-                    severity));
+                    severity,
+                    action));
   }
 
   private static boolean hasOnlyGrown(Schema old, List<Schema> streams) {
@@ -233,7 +237,8 @@ public record Rule(
         otherText,
         totals,
         fromNow,
-        severity);
+        severity,
+        action);
   }
 
   /** Whether it has SETTLE, so that each window is judged once, when it falls due. */
@@ -331,6 +336,13 @@ public record Rule(
     return stream.columns().stream().anyMatch(Schema.Column::isHidden)
         ? stream.listsOf(columns())
         : Collections.emptySortedSet();
+  }
+
+  /** Those that it tests, and the one that it adds to. */
+  public SortedSet<String> namedLists() {
+    SortedSet<String> named = new TreeSet<>(lists());
+    action.ifPresent(it -> named.add(it.list()));
+    return named;
   }
 
   public boolean covers(String site) {

@@ -7,9 +7,12 @@ import java.util.List;
 
 /** The streams, rules and lists of one rules file. The streams have no hidden columns. */
 public record Script(List<Schema> streams, List<Rule> rules, List<String> lists) {
-  /** A script that declares the lists that its rules test. */
+  /** A script that declares the lists that its rules name. */
   public Script(List<Schema> streams, List<Rule> rules) {
-    this(streams, rules, rules.stream().flatMap(rule -> rule.lists().stream()).distinct().toList());
+    this(
+        streams,
+        rules,
+        rules.stream().flatMap(rule -> rule.namedLists().stream()).distinct().toList());
   }
 
   /**

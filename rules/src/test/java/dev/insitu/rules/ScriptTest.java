@@ -55,6 +55,7 @@ class ScriptTest {
                     new Total(
                         "COUNT(distinct SITE)", Total.Kind.COUNT_DISTINCT, PREMIUM, site, ">", -5)),
                 false,
+                Optional.empty(),
                 Optional.empty()));
   }
 

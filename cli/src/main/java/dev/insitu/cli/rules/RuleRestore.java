@@ -124,7 +124,7 @@ public final class RuleRestore {
   private OptionalInt put(String name, Rule rule, RulesUpdate update, String... headers)
       throws IOException, InterruptedException {
     try {
-      for (String list : rule.lists()) {
+      for (String list : rule.namedLists()) {
         ListsCommand.create(coordinators, list);
       }
       JsonNode put = update.put(List.of(rule), headers).get(0);

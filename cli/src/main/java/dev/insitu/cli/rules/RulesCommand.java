@@ -205,7 +205,7 @@ public final class RulesCommand {
       RulesText source = RulesText.read(file);
       rules = source.rulesFor(streams);
       requireStreams(streams, rules, file);
-      if (!source.declaresStreams() && !rules.get(0).lists().isEmpty()) {
+      if (!source.declaresStreams() && !rules.get(0).namedLists().isEmpty()) {
         source.requireLists(streams, ListsCommand.names(target.coordinators()));
       }
     } else {

@@ -1,5 +1,6 @@
 package dev.insitu.rules.syntax;
 
+import dev.insitu.rules.Action;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Lateness;
@@ -8,6 +9,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Severity;
 import dev.insitu.rules.Total;
+import dev.insitu.rules.syntax.grammar.RulesParser.ActionContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.DurationContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
@@ -29,6 +31,9 @@ final class RuleReader {
 
   /** A thousand times the tolerance, and the precision that an alert's probability is given to. */
   private static final double LOWEST_THRESHOLD = 1e-9;
+
+  private static final Duration SHORTEST_LIFE = Duration.ofSeconds(1);
+  private static final Duration LONGEST_LIFE = Duration.ofDays(3650);
 
   private static final int MOST_KEY_PARTS = 4;
 
@@ -65,7 +70,8 @@ final class RuleReader {
             "CREATE " + Mistakes.source(rule) + ";",
             List.copyOf(totals),
             rule.FROM() != null,
-            Optional.ofNullable(rule.severity).map(RuleReader::severity));
+            Optional.ofNullable(rule.severity).map(RuleReader::severity),
+            Optional.ofNullable(rule.action()).map(action -> action(action, key, scope)));
 
     if (rule.threshold == null) {
       requireCertain(rule, read);
@@ -93,6 +99,38 @@ final class RuleReader {
                     name,
                     "there is no severity " + name.getText(),
                     "use LOW, MEDIUM, HIGH or CRITICAL"));
+  }
+
+  private static Action action(ActionContext action, PartitionKey key, Scope scope) {
+    if (key.parts().size() != 1) {
+      throw Mistakes.at(
+          action,
+          "only a key of one value can be added to a list",
+          "give PARTITION BY one column or expression");
+    }
+    long most =
+        action.most == null ? Action.USUAL_MOST_PER_HOUR : Literals.wholeNumber(action.most);
+    if (most < 1 || most > Action.HIGHEST_MOST_PER_HOUR) {
+      throw Mistakes.at(
+          action.most,
+          "AT MOST takes a number from 1 to " + Action.HIGHEST_MOST_PER_HOUR,
+          "for a rule that adds nothing, leave THEN out");
+    }
+    return new Action(
+        scope.list(action.name()),
+        action.life == null ? OptionalLong.empty() : OptionalLong.of(lifeMs(action.life)),
+        (int) most);
+  }
+
+  private static long lifeMs(DurationContext duration) {
+    long lifeMs = Literals.milliseconds(duration);
+    if (lifeMs < SHORTEST_LIFE.toMillis() || lifeMs > LONGEST_LIFE.toMillis()) {
+      throw Mistakes.at(
+          duration,
+          "FOR is from 1 SECOND to " + LONGEST_LIFE.toDays() + " DAYS",
+          "for an entry that never expires, leave FOR out");
+    }
+    return lifeMs;
   }
 
   private static String site(SiteContext site) {

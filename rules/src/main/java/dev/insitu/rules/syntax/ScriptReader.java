@@ -108,13 +108,15 @@ public final class ScriptReader {
 
   public static List<String> functionsOfLevel15(String text) {
     ScriptContext script = parser(text).script();
-    return Stream.concat(
+    return Stream.of(
             ExpressionReader.termsOf(script)
                 .map(ExpressionReader::function)
                 .filter(CallReader.OF_LEVEL_15::contains),
             Trees.getDescendants(script).stream()
                 .filter(it -> it instanceof TestContext test && test.ESCAPE() != null)
-                .map(it -> "ESCAPE"))
+                .map(it -> "ESCAPE"),
+            script.createRule().stream().filter(it -> it.action() != null).map(it -> "THEN"))
+        .flatMap(words -> words)
         .distinct()
         .toList();
   }

@@ -27,7 +27,9 @@ createRule
     (QUIET quiet=duration)?
     (WAIT FOR ALL SITES)?
     (SEVERITY severity=name)?
+    action?
   ;
+action : THEN ADD KEY TO LIST name (FOR life=duration)? (AT MOST most=number PER HOURS)? ;
 
 site     : name | STRING ;
 duration : number unit=(MILLISECONDS | SECONDS | MINUTES | HOURS | DAYS) ;
@@ -72,8 +74,10 @@ name
   | QUIET | RULE | SECONDS | SITES | STREAM | TEXT | UNCERTAIN | WAIT | DEFAULT | IS | NULL
   | BETWEEN | DAYS | DECIMAL | FILTER | LIST | PERMUTE | SETTLE | STARTS | STRICT
   | CASE | WHEN | THEN | ELSE | END | FROM | NOW | SEVERITY | UNIQUE | LATE | UP | TO | ESCAPE
+  | ADD | KEY | MOST | PER
   ;
 
+ADD          : 'ADD' ;
 ALL          : 'ALL' ;
 AND          : 'AND' ;
 AS           : 'AS' ;
@@ -99,10 +103,12 @@ HOURS        : 'HOUR' 'S'? ;
 IN           : 'IN' ;
 INT          : 'INT' ;
 IS           : 'IS' ;
+KEY          : 'KEY' ;
 LIKE         : 'LIKE' ;
 LIST         : 'LIST' ;
 MILLISECONDS : 'MILLISECOND' 'S'? ;
 MINUTES      : 'MINUTE' 'S'? ;
+MOST         : 'MOST' ;
 NOT          : 'NOT' ;
 NOW          : 'NOW' ;
 NULL         : 'NULL' ;
@@ -110,6 +116,7 @@ ON           : 'ON' ;
 OR           : 'OR' ;
 PARTITION    : 'PARTITION' ;
 PATTERN      : 'PATTERN' ;
+PER          : 'PER' ;
 PERMUTE      : 'PERMUTE' ;
 PROBABILITY  : 'PROBABILITY' ;
 QUIET        : 'QUIET' ;
