@@ -47,7 +47,23 @@ The price is that a site's gap names no stream, and reaches back by the greatest
 ## A gap that was not due
 
 A scan tells the coordinators how old the site's unsettled events are. For those that had left its log, a site assumed the worst, which had been exact enough while they left only after they had expired.
-With a lateness, any scan of a site that had been unsettled for 67 minutes wrote a gap, though every match was alerted. The acceptance cases found it, since each leap of their clock causes a scan. Now the site remembers the oldest time for each minute and stream (`ExpiredAges`).
+With a lateness, any scan of a site that had been unsettled for 67 minutes wrote a gap, though every match was alerted. The acceptance cases found it, since each leap of their clock causes a scan. Now the site remembers the oldest time for each minute and stream (`ExpiredAges`), beside its archives.
+
+A second needless gap came only now and then, after a cut of three hours on real processes. We first suspected the leaping clocks and those ages, and both were innocent. A trace of every debt showed some that were five hours older than the rest, all from the first second.
+A report without events says that nothing is older than its beat, dated by the site's lanes. A site that had not yet heard of any lane dated that as if the lateness were an hour. If a site was cut off within the next two minutes, that became its debt.
+Now a site without lanes goes by its streams, and one without streams, which can have no event, by the greatest lateness. `LateRecordsTest` cuts a site off at the start.
+
+## Whole events
+
+At first only the lanes' archives outlived the log. Pages of events then ended after 67 minutes, and evidence showed `null` for a column that was added later, or that no rule read in a stream of over 32. The checker had been taught to accept that.
+
+| option | verdict |
+| --- | --- |
+| Archive all columns | A row is stored twice for each lane, and a new column would begin a new archive. Pages would still lack the events without a key, and streams without a rule. |
+| Copy each batch as it expires | It needs no state, but half a minute of events expire in one task, and one piece of evidence would read a batch of up to 4 MB. |
+| Pieces of up to 128 events, handed over between the beats (`OldEvents`). **Chosen** | One write for a piece, and one range deletion for ten minutes. No verdict reads them, so members need not agree on them, and stored logs replay as before. |
+
+Only exhibits and investigations read a piece, and only if the archive lacks a column. The checker's excuse is gone.
 
 ## Bytes
 
@@ -69,8 +85,6 @@ A seed takes several minutes, so some ran on a build whose hour was cut to eight
 ## What is left
 
 - About a dozen of those seeds have run, on several builds, and not the thousand that were asked for. None gave a wrong alert or missed one. Several had late alerts, mostly for a costly key.
-- `ExpiredAges` is not stored. A member that restarts while its site has been unsettled for over 67 minutes may still cause a needless gap.
 - The archive puts and deletes two rows for each event and lane, and RocksDB stalled at times under a backlog. That is [the long rules' obstacle](many-long-rules.md#what-stands-in-the-way) too.
 - During a backlog the second index fills its budget, and the heap is 2.4 to 3 times the usual, which misses the goal.
 - The chosen design has not been soaked for a whole six hours, so the cost of expiry is an estimate, and no real member was restarted with six hours on its disk.
-- A site serves only its last 67 minutes in pages.

@@ -217,7 +217,7 @@ public final class Site {
   public EventPage read(String stream, long fromSeq, int limit) {
     return state == null
         ? new EventPage(new Schema(stream, List.of()), List.of())
-        : state.store().page(stream, fromSeq, limit);
+        : state.page(stream, fromSeq, limit);
   }
 
   /** Looks keys up for people. */

@@ -141,12 +141,12 @@ final class TruthCheck {
   }
 
   /**
-   * Of an event that its site's log has dropped, a long rule or one on a late stream may show only
-   * the columns that it reads.
+   * Of an event that its site's log has dropped, a long rule may show only the columns that it
+   * reads.
    */
   private boolean isArchivedFormOf(Exhibit exhibit, Saved real, Alert alert) {
     Projection shown = Projection.of(exhibit.event().values()).and(new Projection(rule.columns()));
-    return (Selection.isNeededBy(rule) || evidence.lateness().mostExtraMs(rule) > 0)
+    return Selection.isNeededBy(rule)
         && real.saved().savedAtMs() < alert.raisedAtMs() - Time.KEPT_MS
         && real.saved().seq() == exhibit.seq()
         && real.site().equals(exhibit.event().site())

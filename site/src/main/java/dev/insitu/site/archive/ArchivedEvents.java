@@ -2,23 +2,32 @@ package dev.insitu.site.archive;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Lateness;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A long lane's events. One that is still in the {@link EventStore} has all its columns, and an
- * older one only those that were archived. Events from before a FROM NOW are left out.
+ * older one those that were archived, unless it is among the {@link OldEvents}. Events from before
+ * a FROM NOW are left out.
  */
 public final class ArchivedEvents implements LaneEvents {
+  /** If no old event is larger, each is taken to be as large as the largest. */
+  private static final int GUESSED_BYTES = 2048;
+
   final Archive archive;
   final KeyReader reader;
 
@@ -88,6 +97,26 @@ public final class ArchivedEvents implements LaneEvents {
   }
 
   @Override
+  public @Nullable SavedEvent whole(long seq) {
+    SavedEvent kept = get(seq);
+    if (kept == null || isRecent(seq) || !hasMoreColumnsElsewhere()) {
+      return kept;
+    }
+    Event old = owner.old().find(stream, publicSeq(seq)).orElse(kept.event());
+    List<Value> values = new ArrayList<>(kept.event().values());
+    for (int column = 0; column < values.size(); column++) {
+      if (!archive.rows().columns.get(column)) {
+        values.set(column, old.value(column));
+      }
+    }
+    return new SavedEvent(seq, kept.savedAtMs(), new Event(old.time(), old.site(), values));
+  }
+
+  private boolean hasMoreColumnsElsewhere() {
+    return archive.rows().lacksColumns && owner.old().hasAnyOf(stream);
+  }
+
+  @Override
   public void prefetch(LongList seqs) {
     if (!seqs.isEmpty() && isRecent(seqs.getLong(seqs.size() - 1))) {
       recent.prefetch(seqs);
@@ -121,11 +150,22 @@ public final class ArchivedEvents implements LaneEvents {
   public int bytesOf(long seq) {
     if (isRecent(seq)) {
       return recent.bytesOf(seq);
+    } else if (hasMoreColumnsElsewhere()) {
+      SavedEvent saved = owner.old().mostEventBytes() <= GUESSED_BYTES ? null : whole(seq);
+      return saved == null
+          ? Math.min(GUESSED_BYTES, Math.max(owner.old().mostEventBytes(), archive.mostRowBytes()))
+          : bytesOf(saved.event());
     } else if (archive.mostRowBytes() <= EventStore.ORDINARY_BYTES) {
       return archive.mostRowBytes();
     }
     byte[] row = row(seq);
     return row == null ? 0 : row.length;
+  }
+
+  private static int bytesOf(Event event) {
+    ByteWriter out = new ByteWriter();
+    event.values().forEach(out::writeValue);
+    return out.size();
   }
 
   @Override

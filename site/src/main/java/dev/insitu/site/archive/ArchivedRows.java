@@ -25,6 +25,9 @@ final class ArchivedRows {
   final Selection selection;
   final BitSet columns;
 
+  /** Whether the stream has a column for people to read that is not among those. */
+  final boolean lacksColumns;
+
   /** Its lists that have been filled. */
   final List<String> filled;
 
@@ -47,6 +50,9 @@ final class ArchivedRows {
     this.selection = selection;
     this.stream = selection.rule().stream();
     this.columns = selection.rule().columns();
+    this.lacksColumns =
+        IntStream.range(0, stream.columns().size())
+            .anyMatch(it -> !columns.get(it) && !stream.columns().get(it).isHidden());
     this.positions = byName(columns);
     this.lookedUp = byName(selection.onlyLookedUp());
   }

@@ -33,6 +33,7 @@ public final class Archives {
   final String site;
   final long mostCandidates;
 
+  private final OldEvents old;
   private final Map<Long, Archive> archives = new TreeMap<>();
   private final List<Write> ofMove = new ArrayList<>();
 
@@ -55,12 +56,17 @@ public final class Archives {
     this.store = store;
     this.recent = recent;
     this.step = step;
+    this.old = new OldEvents(site, store, recent);
     byte[] head = store.get(RowKeys.of(Table.HEAD));
     if (head != null) {
       ByteReader in = new ByteReader(head);
       storedStep = in.readVarLong();
       sinceMs = in.readSignedLong();
       epoch = in.readVarLong();
+    }
+    byte[] ages = store.get(RowKeys.of(Table.EXPIRED_AGES));
+    if (ages != null) {
+      recent.recallExpiredAges(ages);
     }
     byte[] all = RowKeys.of(Table.ARCHIVES);
     List<Long> ids = new ArrayList<>();
@@ -141,6 +147,10 @@ public final class Archives {
         .anyMatch(work -> work != null && work.source() == source.id);
   }
 
+  public OldEvents old() {
+    return old;
+  }
+
   /** For reading histories. Their writes go through {@link #withMove}. */
   public SortedStore store() {
     return store;
@@ -186,6 +196,7 @@ public final class Archives {
       return;
     }
     archives.values().forEach(archive -> archive.forgetFrom(recent.nextSeq()));
+    old.forgetFrom(recent.nextSeq());
     if (isAhead()) {
       withMove(Write.deleteAll(RowKeys.of(Table.HISTORIES)));
       withMove(Write.deleteAll(RowKeys.of(Table.PUSHES)));
@@ -193,6 +204,14 @@ public final class Archives {
       commit(ofMove);
     }
     sinceMs = incarnationSinceMs;
+  }
+
+  /** Call it when events have expired. */
+  public void keepAges() {
+    byte[] ages = recent.expiredAges();
+    if (ages != null) {
+      store.write(List.of(Write.put(RowKeys.of(Table.EXPIRED_AGES), ages)));
+    }
   }
 
   /**

@@ -32,7 +32,13 @@ public final class RowKeys {
     /** Its ids and idempotency keys that have left the log, by generation. */
     OLD_IDS,
     /** The filters of the full generations, in pieces. */
-    OLD_ID_FILTERS
+    OLD_ID_FILTERS,
+    /** One row: which {@link OldEvents} there are. */
+    OLD_EVENTS_HEAD,
+    /** Their pieces, by stream and public number. */
+    OLD_EVENTS,
+    /** One row: how old the events were that have left the log. */
+    EXPIRED_AGES
   }
 
   private static final int PREFIX_BYTES = 1 + Long.BYTES;

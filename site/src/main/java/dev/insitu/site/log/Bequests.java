@@ -1,15 +1,17 @@
 package dev.insitu.site.log;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.site.archive.OldEvents;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.Heir;
 import java.util.Collection;
 import java.util.List;
 
 /**
- * Hands the events of late streams to their {@link Heir}s, shortly before the log drops them. A
- * member does that between the beats, so that a beat finds it done. After an outage an hour of
- * events is due at once, and the log then keeps them until their turn has come.
+ * Hands the events of late streams to their {@link Heir}s and to the {@link OldEvents}, shortly
+ * before the log drops them. A member does that between the beats, so that a beat finds it done.
+ * After an outage an hour of events is due at once, and the log then keeps them until their turn
+ * has come.
  */
 public final class Bequests {
   /** A raise of the lateness finds the events of its last hour still here. */
@@ -24,10 +26,12 @@ public final class Bequests {
   private static final int SPARE_EVENTS_A_BEAT = 8_192;
 
   private final EventStore store;
+  private final OldEvents old;
   private List<Heir> heirs = List.of();
   private long offeredSeq;
 
-  Bequests(EventStore store) {
+  Bequests(EventStore store, OldEvents old) {
+    this.old = old;
     this.store = store;
   }
 
@@ -45,6 +49,7 @@ public final class Bequests {
       heir.fillBefore(Math.min(dueSeq, fromSeq + closedEvents + SPARE_EVENTS_A_BEAT));
       keptSeq = Math.min(keptSeq, heir.agreedSeq());
     }
+    old.takeBefore(Math.min(dueSeq, keptSeq));
     return keptSeq;
   }
 
@@ -54,10 +59,15 @@ public final class Bequests {
   }
 
   public boolean hasOffers() {
-    return heirs.stream().anyMatch(heir -> heir.resumeSeq() < offeredSeq);
+    return !heirs.isEmpty()
+        && (old.resumeSeq() < offeredSeq
+            || heirs.stream().anyMatch(heir -> heir.resumeSeq() < offeredSeq));
   }
 
   public void takeStep() {
+    if (!heirs.isEmpty() && old.resumeSeq() < offeredSeq) {
+      old.takeBefore(Math.min(offeredSeq, old.resumeSeq() + EVENTS_A_STEP));
+    }
     for (Heir heir : heirs) {
       if (heir.resumeSeq() < offeredSeq) {
         heir.takeBefore(Math.min(offeredSeq, heir.resumeSeq() + EVENTS_A_STEP));

@@ -36,8 +36,12 @@ public final class Notes {
       return ((Note.Said) note).statement();
     }
     LaneCache cache = state.lane(pushed.lane());
-    SavedEvent saved = cache == null ? null : cache.store().get(pushed.seq());
-    if (cache == null || saved == null) {
+    if (cache == null) {
+      return null;
+    }
+    SavedEvent saved =
+        pushed.exhibit() ? cache.store().whole(pushed.seq()) : cache.store().get(pushed.seq());
+    if (saved == null) {
       return null;
     }
     Event event = saved.event();

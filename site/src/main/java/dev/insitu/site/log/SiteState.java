@@ -26,6 +26,7 @@ import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.report.ReportBuffer;
+import dev.insitu.site.store.EventPage;
 import dev.insitu.site.store.EventStore;
 import dev.insitu.site.store.Heir;
 import dev.insitu.site.store.LastBatches;
@@ -33,6 +34,7 @@ import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -91,7 +93,7 @@ public final class SiteState {
   private final long startBeat;
 
   private Message.Catalog catalog;
-  private UsualDating dating = new UsualDating(List.of());
+  private UsualDating dating = new UsualDating(List.of(), List.of());
 
   /** The compiled lanes that cover this site, and wait for the first version of a list. */
   private final List<Lane> awaitingLists = new ArrayList<>();
@@ -138,7 +140,7 @@ public final class SiteState {
     this.ids = newIds.apply(store);
     this.archives = new Archives(site, archived, store, start.step());
     this.indexer = new Indexer(this);
-    this.bequests = new Bequests(store);
+    this.bequests = new Bequests(store, archives.old());
     this.backlog = new ReportBuffer(start.nextReport());
     this.incarnation = start.incarnation();
     this.bookmarks = new TreeMap<>(start.bookmarks());
@@ -517,6 +519,7 @@ public final class SiteState {
     closedBeat = Math.max(closedBeat, beat);
     store.discountLeap(leapMs, closedMs());
     ids.discountLeap(leapMs, closedMs());
+    archives.old().discountLeap(leapMs, closedMs());
     long earlierSeq = closedSeq;
     closedSeq = store.firstSavedAfter(closedMs());
     indexer.advance();
@@ -551,6 +554,7 @@ public final class SiteState {
           archive.discountLeap(leapMs, closedMs());
           archive.expireBefore(ownMs - 2 * Time.EARLIEST_MS);
         });
+    long oldFromMs = keepOldEvents();
     long bequeathedSeq = bequests.onClosed(heirs, closedMs(), closedSeq - earlierSeq);
     if (expires) {
       ids.expire(closedMs());
@@ -561,12 +565,39 @@ public final class SiteState {
       long keptSeq = Math.min(bequeathedSeq, store.firstSavedAfter(floorMs - 2 * Time.EARLIEST_MS));
       archiveFloorsMs.keySet().forEach(archive -> archive.fillBefore(keptSeq));
       store.expireBefore(floorMs - 2 * Time.EARLIEST_MS, bequeathedSeq);
+      archives.keepAges();
       archives.dropUnused();
+      archives.old().expireBefore(oldFromMs - 2 * Time.EARLIEST_MS);
       if (!archives.isReselecting() || !catalog.level().allows(FeatureLevel.V13)) {
         lists.expireBefore(store.firstSeq());
       }
     }
     lanes().forEach(cache -> cache.sweep(closedMs()));
+  }
+
+  /** Chooses the streams whose events outlast the log, and returns from when they are needed. */
+  private long keepOldEvents() {
+    Set<String> streams = new HashSet<>();
+    long fromMs = closedMs() - Time.KEPT_MS - extraLateMs();
+    for (Schema stream : catalog.streams()) {
+      if (Lateness.extraMs(List.of(stream), closedMs()) > 0) {
+        streams.add(stream.name());
+      }
+    }
+    for (LaneCache cache : lanes()) {
+      if (cache.lane().isLate()) {
+        cache.lane().stream().sources().forEach(source -> streams.add(source.name()));
+        fromMs = Math.min(fromMs, cache.floorMs(closedMs()));
+      }
+    }
+    archives.old().keep(streams);
+    return fromMs;
+  }
+
+  /** The first events of a stream from a public number on, wherever they lie. */
+  public EventPage page(String stream, long fromSeq, int limit) {
+    EventPage old = archives.old().page(stream, fromSeq, limit);
+    return old.events().isEmpty() ? store.page(stream, fromSeq, limit) : old;
   }
 
   /**
@@ -693,7 +724,7 @@ public final class SiteState {
     store.adopt(later.streams());
     ids.adopt(later);
     bequests.forgetHeirs();
-    dating = new UsualDating(compiled.values());
+    dating = new UsualDating(compiled.values(), later.streams());
     lists.setFilled(later.extras().getFilledListsList());
     awaitingLists.clear();
     indexer.onNewRules();

@@ -1,6 +1,7 @@
 package dev.insitu.site.log;
 
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.rules.Lateness;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.store.EventStore;
 import java.util.Collection;
@@ -13,8 +14,9 @@ import java.util.List;
 public final class UsualDating implements EventStore.Dating {
   private final List<Schema> rowTypes;
 
-  UsualDating(Collection<Lane> lanes) {
-    rowTypes = lanes.stream().map(Lane::stream).distinct().toList();
+  /** Any rule that comes later is at least as late as its streams. */
+  UsualDating(Collection<Lane> lanes, List<Schema> streams) {
+    rowTypes = lanes.isEmpty() ? streams : lanes.stream().map(Lane::stream).distinct().toList();
   }
 
   @Override
@@ -23,11 +25,14 @@ public final class UsualDating implements EventStore.Dating {
     for (Schema rows : rowTypes) {
       leastMs = rows.reads(stream) ? Math.min(leastMs, rows.asUsualMs(timeMs)) : leastMs;
     }
-    return leastMs == Long.MAX_VALUE ? leastMs(timeMs) : leastMs;
+    return leastMs < Long.MAX_VALUE ? leastMs : rowTypes.isEmpty() ? timeMs : leastMs(timeMs);
   }
 
-  /** For an event of any stream. */
+  /** For an event of any stream. A site that knows of no stream has none, and so owes the least. */
   long leastMs(long timeMs) {
-    return rowTypes.stream().mapToLong(rows -> rows.asUsualMs(timeMs)).min().orElse(timeMs);
+    return rowTypes.stream()
+        .mapToLong(rows -> rows.asUsualMs(timeMs))
+        .min()
+        .orElse(timeMs + Lateness.LONGEST_MS - Lateness.USUAL_MS);
   }
 }

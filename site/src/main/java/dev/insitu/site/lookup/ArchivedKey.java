@@ -73,7 +73,7 @@ record ArchivedKey(List<LaneCache> lanes, EventQuestion question) {
   Optional<FoundEvent> get(long seq) {
     List<FoundEvent> copies = new ArrayList<>();
     for (LaneCache lane : lanes) {
-      SavedEvent saved = lane.store().get(seq);
+      SavedEvent saved = lane.store().whole(seq);
       if (saved != null) {
         KeyLookup.asAsked(question, lane.lane().stream(), saved.event())
             .ifPresent(

@@ -41,7 +41,7 @@ public final class EventStore {
 
   // By bytesOf. Decoded events take up to twenty times as much.
   private static final int BYTES_PER_READ = 128 << 10;
-  private static final int BYTES_PER_PAGE = 1 << 20;
+  public static final int BYTES_PER_PAGE = 1 << 20;
 
   /** If no event of a batch has more bytes of texts and choices, each is taken to have the most. */
   private static final int SHORT_REST_BYTES = 128;
@@ -547,6 +547,16 @@ public final class EventStore {
     return new EventPage(columns, events);
   }
 
+  /** The page of some events that were saved with these columns, and are no longer held here. */
+  public EventPage asShown(byte[] encodedStream, List<SavedEvent> saved) {
+    StreamVersions.Version version = versions.of(encodedStream);
+    return new EventPage(
+        version.shown(),
+        saved.stream()
+            .map(it -> new SavedEvent(it.seq(), it.savedAtMs(), version.toShown(it.event())))
+            .toList());
+  }
+
   /** The number of the first event that was saved after this instant. */
   public long firstSavedAfter(long timeMs) {
     int index = countWhile(stored -> stored.savedAtMs() <= timeMs);
@@ -619,6 +629,16 @@ public final class EventStore {
       }
     }
     return oldestMs;
+  }
+
+  /** What {@link #oldestSavedIn} knows of the expired events, if anything, for the next process. */
+  public byte @Nullable [] expiredAges() {
+    return expiredAges.encode();
+  }
+
+  /** Call it before any event expires. */
+  public void recallExpiredAges(byte[] encoded) {
+    expiredAges.recall(encoded);
   }
 
   /**

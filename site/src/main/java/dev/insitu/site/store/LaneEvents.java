@@ -17,6 +17,11 @@ public interface LaneEvents {
   /** The event with this number, unless it has expired or is not of this lane. */
   @Nullable SavedEvent get(long seq);
 
+  /** The same for people to read: also with the columns that no rule needs, if they are kept. */
+  default @Nullable SavedEvent whole(long seq) {
+    return get(seq);
+  }
+
   /** Makes it quicker to get these few events next. */
   default void prefetch(LongList seqs) {}
 

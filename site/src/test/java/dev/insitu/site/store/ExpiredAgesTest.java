@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Lateness;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 
 class ExpiredAgesTest {
@@ -21,6 +22,22 @@ class ExpiredAgesTest {
     assertThat(ages.oldestSavedIn(100 * MINUTE, 102 * MINUTE, DATING)).isEqualTo(390 * MINUTE);
     assertThat(ages.oldestSavedIn(100 * MINUTE, Time.MAX_TIME, DATING)).isEqualTo(104 * MINUTE);
     assertThat(ages.oldestSavedIn(106 * MINUTE, Time.MAX_TIME, DATING)).isEqualTo(Time.MAX_TIME);
+  }
+
+  @Test
+  void aLaterProcessRecallsThemUnlessBatchesLieBetween() {
+    ages.add("late", 101 * MINUTE, 90 * MINUTE);
+    ages.add("late", 105 * MINUTE + 7, 104 * MINUTE);
+    ExpiredAges next = new ExpiredAges(105 * MINUTE + 7);
+    ExpiredAges afterAHole = new ExpiredAges(106 * MINUTE);
+
+    next.recall(Objects.requireNonNull(ages.encode()));
+    afterAHole.recall(Objects.requireNonNull(ages.encode()));
+
+    assertThat(next.oldestSavedIn(100 * MINUTE, Time.MAX_TIME, DATING)).isEqualTo(390 * MINUTE);
+    assertThat(next.encode()).isEqualTo(ages.encode());
+    assertThat(afterAHole.oldestSavedIn(100 * MINUTE, Time.MAX_TIME, DATING))
+        .isEqualTo(100 * MINUTE - Time.EVALUATED_MS);
   }
 
   @Test

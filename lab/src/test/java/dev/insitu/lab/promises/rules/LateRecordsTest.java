@@ -7,9 +7,15 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import dev.insitu.site.Site;
+import dev.insitu.site.log.Batch;
+import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.store.SavedEvent;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -80,6 +86,63 @@ class LateRecordsTest {
               assertThat(gap.fromMs()).isBetween(lostMs - 3 * MINUTE, lostMs);
               assertThat(gap.untilMs()).isBetween(lostMs, keptMs);
             });
+  }
+
+  /** The sites' first reports come before they know of any stream. */
+  @Test
+  void aCutJustAfterTheStartGetsNoGapWithinTheLateness() {
+    stage = new Stage(LATE + RULE);
+    stage.cut("s1");
+    stage.call("s0", 1, 0.9);
+    stage.call("s1", 1, 0.9);
+    stage.pass(80 * MINUTE);
+    stage.heal("s1");
+    stage.pass(MINUTE);
+
+    assertThat(stage.alerts()).hasSize(1);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
+  @Test
+  void eventsThatTheLogHasDroppedAreShownAndServedWhole() {
+    stage = new Stage(LATE + RULE);
+    stage.pass(MINUTE);
+    String wider = LATE.replace("BOOLEAN", "BOOLEAN, cell TEXT NULL");
+    put(wider);
+    stage.pass(MINUTE);
+    long atMs = nowMs();
+    Event event =
+        new Event(
+            atMs, "s0", List.of(new Value.Text("+1"), new Value.Chance(0.9), new Value.Text("A7")));
+    List<Event> others =
+        IntStream.range(0, 300)
+            .mapToObj(
+                i ->
+                    new Event(
+                        atMs,
+                        "s0",
+                        List.of(new Value.Text("+2" + i), new Value.Chance(0.01), Value.ABSENT)))
+            .toList();
+    for (List<Event> events : List.of(others, List.of(event))) {
+      Batch batch = new Batch(Script.parseStream(wider), null, 0, events);
+      stage.world.sites.get("s0").get(0).save(BatchCodec.encode(batch));
+    }
+    stage.pass(1_000);
+    List<SavedEvent> saved = site("s0").read("calls", 0, 1000).events();
+    stage.pass(90 * MINUTE);
+    stage.world.machines().forEach(Machine::kill);
+    stage.world.machines().forEach(Machine::start);
+    stage.pass(MINUTE);
+    assertThat(site("s0").heldEvents()).isZero();
+
+    stage.call("s1", 1, 0.9, atMs + MINUTE);
+    stage.pass(2_000);
+
+    assertThat(stage.alerts().get(0).evidence()).contains(new Command.Exhibit(300, event));
+    assertThat(site("s0").read("calls", 0, 1000).events()).hasSize(301).isEqualTo(saved);
+    assertThat(site("s0").read("calls", 127, 3).events()).isEqualTo(saved.subList(127, 130));
+    stage.pass(40 * MINUTE);
+    assertThat(site("s0").read("calls", 0, 1000).events()).isEmpty();
   }
 
   @Test
