@@ -121,6 +121,12 @@ groups:
         annotations:
           summary: "{{ $labels.group }} keeps electing leaders, as when its disks or links stall."
 
+      - alert: InsituRuleCannotAct
+        expr: time() - max by (rule) (insitu_rule_hindered_timestamp_seconds) < 600
+        labels: {severity: page}
+        annotations:
+          summary: "Alerts of {{ $labels.rule }} have not added their keys to its list. 'insitu rules show' says why."
+
       - alert: InsituSiteFull
         expr: insitu_site_full == 1
         labels: {severity: page}

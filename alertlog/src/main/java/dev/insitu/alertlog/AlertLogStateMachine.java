@@ -15,6 +15,8 @@ import dev.insitu.alertlog.handlers.CheckpointHandler;
 import dev.insitu.alertlog.handlers.SettleHandler;
 import dev.insitu.alertlog.handlers.SiteHandler;
 import dev.insitu.alertlog.handlers.WebhookHandler;
+import dev.insitu.alertlog.list.ActionTallies;
+import dev.insitu.alertlog.list.Actions;
 import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.alertlog.owed.CountedEvents;
 import dev.insitu.alertlog.owed.GapHandler;
@@ -39,7 +41,9 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.protocol.proto.Namesake;
+import dev.insitu.rules.Action;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Severity;
 import dev.insitu.rules.Shadow;
@@ -88,6 +92,7 @@ public final class AlertLogStateMachine {
   private final LossHandler losses;
   private final CatalogHandler rules;
   private final ListHandler lists;
+  private final Actions actions;
   private final PendingRows pending;
   private final SentLog sent;
   private final AlertHandler alerts;
@@ -116,11 +121,14 @@ public final class AlertLogStateMachine {
     pending = add(new PendingRows(store));
     sent = new SentLog(store, records, catalog, settled, this::appliedIndex);
     alerts =
-        add(new AlertHandler(topology, store, records, catalog, sites, settled, heard, gaps, sent));
+        add(
+            new AlertHandler(
+                topology, store, records, catalog, sites, settled, heard, gaps, sent, this::act));
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
     // It loads after the catalog, whose level it reads.
     add(sent);
     lists = add(new ListHandler(store, maps, catalog, rules, sites));
+    actions = new Actions(store, maps, lists, RecoveryGate.forActions(this));
     checkpoints = add(new CheckpointHandler(maps, sites));
     webhook = add(new WebhookHandler(maps));
     audit = add(new AuditTrail(store));
@@ -135,6 +143,10 @@ public final class AlertLogStateMachine {
     handlers.add(handler);
     handler.register(router);
     return handler;
+  }
+
+  private ActionOutcome act(Batch batch, long offset, Command.Alert alert, Action action) {
+    return actions.act(batch, offset, alert, action);
   }
 
   /** Adds a handler and loads its state. Every replica must add the same, before it applies. */
@@ -339,6 +351,10 @@ public final class AlertLogStateMachine {
     return lists;
   }
 
+  public ActionTallies actionTallies() {
+    return actions.tallies();
+  }
+
   // Sites.
 
   public SiteList siteList() {
@@ -439,6 +455,10 @@ public final class AlertLogStateMachine {
 
   public OptionalLong uncheckedReboot() {
     return losses.uncheckedReboot();
+  }
+
+  OptionalLong uncheckedRebootMs() {
+    return losses.uncheckedRebootMs();
   }
 
   public Optional<Command.Secret> secret() {

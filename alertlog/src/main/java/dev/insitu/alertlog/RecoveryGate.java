@@ -1,6 +1,8 @@
 package dev.insitu.alertlog;
 
+import dev.insitu.alertlog.list.Actions;
 import dev.insitu.alertlog.list.ListHandler;
+import dev.insitu.protocol.clock.Time;
 import java.util.OptionalLong;
 
 /** Holds off all clients' changes while a log that is new or restored has yet to hear a site. */
@@ -14,6 +16,23 @@ public final class RecoveryGate {
     OptionalLong sinceMs =
         awaitsWordOfList(state) ? state.lossFoundMs() : state.awaitsSiteSinceMs();
     return sinceMs.isPresent() && Math.abs(nowMs - sinceMs.getAsLong()) < PATIENCE_MS;
+  }
+
+  /** A reboot counts as a loss until the witnesses have been heard. */
+  static Actions.Losses forActions(AlertLogStateMachine state) {
+    return new Actions.Losses() {
+      @Override
+      public long unknownUntilMs() {
+        return Math.max(
+            state.lossFoundMs().orElse(Time.MIN_TIME),
+            state.uncheckedRebootMs().orElse(Time.MIN_TIME));
+      }
+
+      @Override
+      public boolean isRecovering(long nowMs) {
+        return state.lossFoundMs().isPresent() && isClosed(state, nowMs);
+      }
+    };
   }
 
   /** A catalog that has come back names its lists a moment before the sites give their versions. */

@@ -3,9 +3,13 @@ package dev.insitu.alertlog;
 import dev.insitu.alertlog.catalog.NamedRule;
 import dev.insitu.alertlog.catalog.RuleSet;
 import dev.insitu.alertlog.catalog.RuleVersion;
+import dev.insitu.alertlog.list.ActionTallies;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ActionTally;
+import dev.insitu.rules.Action;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Shadow;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -27,7 +31,21 @@ public record RuleStatus(
     @Nullable Version live,
     @Nullable Version next,
     @Nullable String refusal,
-    long lagMs) {
+    long lagMs,
+    @Nullable Acting acting) {
+  /** The THEN of the version that is shown, and what all versions of the rule have done. */
+  public record Acting(Action action, ActionTally tally, long addedInLastHour) {}
+
+  public RuleStatus(
+      String name,
+      List<String> unreachable,
+      @Nullable Version live,
+      @Nullable Version next,
+      @Nullable String refusal,
+      long lagMs) {
+    this(name, unreachable, live, next, refusal, lagMs, null);
+  }
+
   /** Each outranks those after it. */
   public enum State {
     PENDING,
@@ -80,7 +98,16 @@ public record RuleStatus(
         live == null || live.fromMs() > nowMs ? null : version(live, alertLog),
         version(starting && rule.preparing() == null ? rule.current() : rule.candidate(), alertLog),
         starting ? null : rule.refusal(),
-        live == null || live.fromMs() > nowMs ? 0 : lagMs(rule, alertLog));
+        live == null || live.fromMs() > nowMs ? 0 : lagMs(rule, alertLog),
+        acting(live == null ? covering.get(0) : live.rule(), alertLog.actionTallies(), nowMs));
+  }
+
+  private static @Nullable Acting acting(Rule rule, ActionTallies tallies, long nowMs) {
+    if (rule.action().isEmpty() || Shadow.isShadow(rule.name())) {
+      return null;
+    }
+    ActionTally tally = tallies.of(rule.name());
+    return new Acting(rule.action().get(), tally, tallies.addedInLastHour(tally, nowMs));
   }
 
   /** From an activation on, the log keeps the progress of only the later versions. */

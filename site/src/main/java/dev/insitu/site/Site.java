@@ -40,6 +40,7 @@ import dev.insitu.site.store.EventPage;
 import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.Pages;
+import dev.insitu.site.store.SharedPagedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -80,7 +81,7 @@ public final class Site {
   /** Null until the first checkpoint: a trimmed log starts with entries that no longer matter. */
   private @Nullable SiteState state;
 
-  private SiteLists lists;
+  private volatile SiteLists lists;
   private PagedLog idPages = new PagedLog(new HeapPages());
   private IdLimits idLimits = IdLimits.USUAL;
   private SortedStore archived = new HeapStore();
@@ -238,7 +239,7 @@ public final class Site {
 
   /** Gives the lists pages of their own, in place of the heap. Call it before the first entry. */
   public void keepListsOn(Pages pages) {
-    lists = new SiteLists(new PagedLog(pages));
+    lists = new SiteLists(new SharedPagedLog(pages));
   }
 
   /** Gives the ids pages of their own, in place of the heap. Call it before the first entry. */

@@ -22,8 +22,10 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.protocol.proto.SavedRecords;
+import dev.insitu.rules.Action;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Shadow;
@@ -46,6 +48,11 @@ public final class AlertHandler implements StateHandler {
     void onPublishing(Batch batch, long offset, Command.Alert alert);
   }
 
+  /** Carries out a rule's THEN, in the write that publishes its alert. */
+  public interface Actor {
+    ActionOutcome act(Batch batch, long offset, Command.Alert alert, Action action);
+  }
+
   /** Alerts pay for the sweep of their index as they come, at two rows each. */
   private static final int ALERTS_PER_SWEEP = 256;
 
@@ -61,6 +68,7 @@ public final class AlertHandler implements StateHandler {
   private final HeardHandler heard;
   private final GapHandler gaps;
   private final SentLog sent;
+  private final Actor actor;
   private final List<Listener> listeners = new ArrayList<>();
   private final AlertedEndsIndex alerted;
   private final UnrevisedAlerts unrevised;
@@ -75,7 +83,9 @@ public final class AlertHandler implements StateHandler {
       SettledBeats settled,
       HeardHandler heard,
       GapHandler gaps,
-      SentLog sent) {
+      SentLog sent,
+      Actor actor) {
+    this.actor = actor;
     this.topology = topology;
     this.store = store;
     this.records = records;
@@ -173,7 +183,7 @@ public final class AlertHandler implements StateHandler {
     if (alert.revision()
         ? sites.knowsAllSites(alert.seats()) && unrevised.removeIfRevised(batch, alert)
         : addIfNew(batch, alert)) {
-      Command.Alert record = alert.withSeats(Command.Alert.ANY_SEATS);
+      Command.Alert record = alert.withSeats(Command.Alert.ANY_SEATS).withAction(null);
       if (Shadow.isShadow(alert.rule())) {
         if (isOfLevel12() && !record.unheard().isEmpty()) {
           unrevised.add(batch, records.shadows().records().written(), record);
@@ -182,7 +192,7 @@ public final class AlertHandler implements StateHandler {
         catalog.rulebook().noteAlerted(batch, record);
         records.append(batch, record);
       } else {
-        publish(batch, record);
+        publish(batch, record.revision() ? record : acted(batch, record));
       }
     }
   }
@@ -197,6 +207,14 @@ public final class AlertHandler implements StateHandler {
     }
     alerted.add(batch, ends, alert.endMs());
     return true;
+  }
+
+  private Command.Alert acted(Batch batch, Command.Alert alert) {
+    return ruleOf(alert)
+        .flatMap(Rule::action)
+        .filter(action -> catalog.ruleSet().catalog().level().allows(FeatureLevel.V15))
+        .map(action -> alert.withAction(actor.act(batch, records.written(), alert, action)))
+        .orElse(alert);
   }
 
   private void publish(Batch batch, Command.Alert alert) {

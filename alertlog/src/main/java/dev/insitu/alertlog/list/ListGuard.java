@@ -11,6 +11,7 @@ import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Decides whether a client's edit or upload of a list takes effect. */
 final class ListGuard implements ChangeGuard {
@@ -49,21 +50,29 @@ final class ListGuard implements ChangeGuard {
   private Optional<ChangeOutcome> obstacleTo(EditList edit) {
     ListRows rows = lists.rows(edit.getList());
     ListHead head = rows.head();
-    ListEntry entry = edit.getEntry();
-    boolean listed = rows.find(head, entry.getText()).isPresent();
+    long growth = 0;
+    for (ListEntry entry : entriesOf(edit)) {
+      growth +=
+          (entry.getPresent() ? 1 : 0) - (rows.find(head, entry.getText()).isPresent() ? 1 : 0);
+    }
     if (!lists.hasRoomFor(edit.getList())) {
       return Optional.of(ChangeOutcome.CHANGE_TOO_MANY_LISTS);
     } else if (!lists.holdersOfLostChanges(head).isEmpty()) {
       // The edit would never reach those sites.
       return Optional.of(ChangeOutcome.CHANGE_LIST_INCOMPLETE);
-    } else if (!listed && !entry.getPresent()) {
+    } else if (edit.hasEntry() && !edit.getEntry().getPresent() && growth == 0) {
       return Optional.of(ChangeOutcome.CHANGE_NO_SUCH_ENTRY);
-    } else if (!listed && head.getSize() >= ListHandler.MOST_ENTRIES) {
+    } else if (growth > 0 && head.getSize() + growth > ListHandler.MOST_ENTRIES) {
       return Optional.of(ChangeOutcome.CHANGE_LIST_FULL);
     }
-    return entry.hasExpiresMs() && entry.getExpiresMs() <= edit.getAtMs()
+    return entriesOf(edit).stream()
+            .anyMatch(it -> it.hasExpiresMs() && it.getExpiresMs() <= edit.getAtMs())
         ? Optional.of(ChangeOutcome.CHANGE_EXPIRY_PASSED)
         : Optional.empty();
+  }
+
+  private static List<ListEntry> entriesOf(EditList edit) {
+    return edit.getSeveralCount() > 0 ? edit.getSeveralList() : List.of(edit.getEntry());
   }
 
   /** An upload need not yield to later edits, since they stay on top of it. */
@@ -72,8 +81,9 @@ final class ListGuard implements ChangeGuard {
     CommandBody command = ChangeGuard.bodyOf(envelope);
     if (command.hasEditList()) {
       String list = "list/" + command.getEditList().getList();
-      String entry = list + "/" + command.getEditList().getEntry().getText();
-      return new Subjects(List.of(list, entry), List.of(entry));
+      List<String> entries =
+          entriesOf(command.getEditList()).stream().map(it -> list + "/" + it.getText()).toList();
+      return new Subjects(Stream.concat(Stream.of(list), entries.stream()).toList(), entries);
     } else if (command.getBeginListUpload().getUpload() != 0) {
       List<String> list = List.of("list/" + command.getBeginListUpload().getList());
       return new Subjects(list, list);

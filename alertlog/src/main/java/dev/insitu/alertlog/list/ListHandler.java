@@ -29,7 +29,9 @@ import dev.insitu.protocol.proto.ListHeld;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.StageListPiece;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 
@@ -50,6 +52,7 @@ public final class ListHandler implements StateHandler {
   private final StateMap<ListHead> heads;
   private final StateMap<ListHeld> holdings;
 
+  private final EntryPasts pasts;
   private boolean changed;
   private volatile long changes;
 
@@ -63,6 +66,7 @@ public final class ListHandler implements StateHandler {
     this.store = store;
     this.catalog = catalog;
     this.rules = rules;
+    pasts = new EntryPasts(store);
     heads = maps.ofRows("list head", ListHead.parser());
     holdings = maps.ofRows("list holding", ListHeld.parser());
   }
@@ -186,8 +190,9 @@ public final class ListHandler implements StateHandler {
 
   /** The sites whose version {@link #isLost}. */
   public List<String> holdersOfLostChanges(ListHead head) {
+    Map<ListVersion, Boolean> lost = new HashMap<>();
     return sites.siteList().names().stream()
-        .filter(site -> isLost(head, heldBy(site, head.getName())))
+        .filter(site -> lost.computeIfAbsent(heldBy(site, head.getName()), it -> isLost(head, it)))
         .toList();
   }
 
@@ -347,6 +352,10 @@ public final class ListHandler implements StateHandler {
   // Edits.
 
   private void edit(Batch batch, EditList edit) {
+    if (edit.getSeveralCount() > 0) {
+      editSeveral(batch, edit);
+      return;
+    }
     ListHead head = head(edit.getList());
     ListEntry wanted = edit.getEntry();
     Optional<ListEntry> old = rows(head.getName()).find(head, wanted.getText());
@@ -367,15 +376,56 @@ public final class ListHandler implements StateHandler {
         edit.getRestores()
             ? uneditedAfter(head, edit.getAtMs(), 0)
             : versionAfter(head, edit.getAtMs());
-    write(batch, rows(head.getName()), wanted.toBuilder().setVersion(version).build());
-    ListHead.Builder next =
-        head.toBuilder()
-            .setSize(head.getSize() + (wanted.getPresent() ? 1 : 0) - (old.isPresent() ? 1 : 0));
-    if (wanted.hasExpiresMs()
-        && (!head.hasNextExpiryMs() || wanted.getExpiresMs() < head.getNextExpiryMs())) {
-      next.setNextExpiryMs(wanted.getExpiresMs());
-    }
+    ListHead.Builder next = head.toBuilder();
+    change(batch, next, wanted.toBuilder().setVersion(version), old.isPresent(), edit.getAtMs());
     publish(batch, next, version, FirstFilling.newBuilder().setEdit(wanted));
+  }
+
+  /** {@link ListGuard} has found room for them. */
+  private void editSeveral(Batch batch, EditList edit) {
+    ListHead head = head(edit.getList());
+    ListHead.Builder next = head.toBuilder();
+    ListVersion version = versionAfter(head, edit.getAtMs());
+    FirstFilling.Builder first = FirstFilling.newBuilder();
+    for (ListEntry wanted : edit.getSeveralList()) {
+      boolean wasListed = rows(head.getName()).find(head, wanted.getText()).isPresent();
+      if (wanted.getPresent() || wasListed) {
+        change(batch, next, wanted.toBuilder().setVersion(version), wasListed, edit.getAtMs());
+        first.addSeveral(wanted);
+      }
+    }
+    if (first.getSeveralCount() > 0) {
+      publish(batch, next, version, first);
+    }
+  }
+
+  /** Adds an entry that holds only for later events, so an unfilled list is first filled empty. */
+  void addLater(Batch batch, String list, ListEntry entry, boolean wasListed, long atMs) {
+    if (!isFilled(list)) {
+      publish(
+          batch, head(list).toBuilder(), versionAfter(head(list), atMs), FirstFilling.newBuilder());
+    }
+    ListHead.Builder next = head(list).toBuilder();
+    ListVersion version = versionAfter(head(list), atMs);
+    change(batch, next, entry.toBuilder().setVersion(version), wasListed, atMs);
+    publish(batch, next, version);
+  }
+
+  private void change(
+      Batch batch, ListHead.Builder head, ListEntry.Builder entry, boolean wasListed, long atMs) {
+    write(batch, rows(head.getName()), entry.build());
+    head.setSize(head.getSize() + (entry.getPresent() ? 1 : 0) - (wasListed ? 1 : 0));
+    if (entry.hasExpiresMs()
+        && (!head.hasNextExpiryMs() || entry.getExpiresMs() < head.getNextExpiryMs())) {
+      head.setNextExpiryMs(entry.getExpiresMs());
+    }
+    if (!entry.getPresent() && level().allows(FeatureLevel.V15)) {
+      pasts.noteRemoved(batch, head.getName(), entry.getText(), atMs);
+    }
+  }
+
+  EntryPasts pasts() {
+    return pasts;
   }
 
   private void expireEntries(Batch batch, ExpireListEntries expire) {
@@ -398,6 +448,7 @@ public final class ListHandler implements StateHandler {
                 .setExpiryOf(ordersByRequest() ? entry.getVersion().getNumber() : 0)
                 .build());
         next.setSize(next.getSize() - 1);
+        pasts.noteExpired(batch, head.getName(), entry.getText());
       } else {
         batch.delete(
             STATE, rows.expiryKey(entry.getExpiresMs(), entry.getTextBytes().toByteArray()));

@@ -80,10 +80,17 @@ public final class LossHandler implements StateHandler {
 
   /** The index at which the log ended at a reboot, while the witnesses have yet to be heard. */
   public OptionalLong uncheckedReboot() {
-    Rebooted last = reboot.get(StateMap.LATEST);
-    return last == null || cleared.get(StateMap.LATEST) != null
-        ? OptionalLong.empty()
-        : OptionalLong.of(last.getLastIndex());
+    return unchecked().stream().mapToLong(Rebooted::getLastIndex).findAny();
+  }
+
+  /** When that reboot was found. */
+  public OptionalLong uncheckedRebootMs() {
+    return unchecked().stream().mapToLong(Rebooted::getAtMs).findAny();
+  }
+
+  private Optional<Rebooted> unchecked() {
+    return Optional.ofNullable(reboot.get(StateMap.LATEST))
+        .filter(last -> cleared.get(StateMap.LATEST) == null);
   }
 
   /** One voter may know of a loss where another has seen only a reboot. */

@@ -20,11 +20,16 @@ public record Route(
     Handler handler,
     List<String> query,
     boolean isPaced) {
-  /** Who may call it: anyone, the bearer of any token, or of one with the right of that name. */
+  /**
+   * Who may call it: anyone, the bearer of any token but one for lookups, or of one with the right
+   * of that name.
+   */
   public enum Access {
     ANYONE,
     ANY_TOKEN,
     INGEST,
+    /** The right to read will do too. */
+    LOOKUP,
     METRICS,
     READ,
     CASES,

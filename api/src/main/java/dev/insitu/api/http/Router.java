@@ -15,6 +15,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 
@@ -122,7 +123,14 @@ final class Router {
   Caller admit(Route route, HttpRequest head, String address) {
     return switch (route.access()) {
       case ANYONE -> Caller.NOBODY;
-      case ANY_TOKEN -> callerOf(head, address);
+      case ANY_TOKEN -> {
+        Caller caller = callerOf(head, address);
+        yield caller.rights().equals(Set.of(Right.LOOKUP)) ? require(Right.READ, caller) : caller;
+      }
+      case LOOKUP -> {
+        Caller caller = callerOf(head, address);
+        yield caller.rights().contains(Right.READ) ? caller : require(Right.LOOKUP, caller);
+      }
       default -> require(Right.valueOf(route.access().name()), callerOf(head, address));
     };
   }

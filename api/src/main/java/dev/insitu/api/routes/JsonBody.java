@@ -15,15 +15,19 @@ import java.util.Set;
 /** Reads a request's body that is one small JSON object. */
 final class JsonBody {
   /** A tree takes about fifty times the bytes of its brackets, so few of those are read. */
-  private static final StreamReadConstraints SMALL =
-      StreamReadConstraints.builder().maxTokenCount(1_000).build();
+  private static final ObjectMapper SMALL = strict(1_000);
 
-  private static final ObjectMapper STRICT =
-      new ObjectMapper(JsonFactory.builder().streamReadConstraints(SMALL).build())
-          .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
-          .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  private static final ObjectMapper LONGER = strict(12_000);
 
   private JsonBody() {}
+
+  private static ObjectMapper strict(int mostTokens) {
+    StreamReadConstraints limits =
+        StreamReadConstraints.builder().maxTokenCount(mostTokens).build();
+    return new ObjectMapper(JsonFactory.builder().streamReadConstraints(limits).build())
+        .enable(JsonParser.Feature.STRICT_DUPLICATE_DETECTION)
+        .enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
+  }
 
   static Set<Map.Entry<String, JsonNode>> fieldsOf(Request request, String expected) {
     return of(request.body(), expected).properties();
@@ -31,8 +35,17 @@ final class JsonBody {
 
   /** An empty body has no fields. Anything else but an object is refused with these words. */
   static JsonNode of(byte[] bytes, String expected) {
+    return of(SMALL, bytes, expected);
+  }
+
+  /** The same, with room for a thousand small objects. */
+  static JsonNode ofMany(byte[] bytes, String expected) {
+    return of(LONGER, bytes, expected);
+  }
+
+  private static JsonNode of(ObjectMapper reader, byte[] bytes, String expected) {
     try {
-      JsonNode body = STRICT.readTree(bytes);
+      JsonNode body = reader.readTree(bytes);
       if (body.isObject() || body.isMissingNode()) {
         return body;
       }

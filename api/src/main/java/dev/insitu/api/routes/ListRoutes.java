@@ -1,7 +1,6 @@
 package dev.insitu.api.routes;
 
 import com.fasterxml.jackson.core.JsonGenerator;
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -14,7 +13,6 @@ import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -25,12 +23,6 @@ final class ListRoutes {
 
   private static final String SEEN = "Seen-Changed-At";
   private static final long MOST_UPLOAD_BYTES = 1L << 30;
-
-  /** In the year 5138. Anything later was not meant as milliseconds. */
-  private static final long LATEST_EXPIRY_MS = 100_000_000_000_000L;
-
-  private static final String BODY =
-      "the body is empty, or a JSON object with reason, and with expires_at or expires_in";
 
   private final CoordinatorApi coordinator;
 
@@ -43,6 +35,7 @@ final class ListRoutes {
         new Route("GET", "/v1/lists", Route.Access.READ, this::all),
         new Route("GET", PATH, Route.Access.READ, this::show).withQuery("after", "limit"),
         new Route("PUT", PATH, Route.Access.RULES, new Upload()).withQuery("changed_at", "empty"),
+        new Route("PATCH", PATH, Route.Access.RULES, this::patch),
         new Route("GET", PATH + "/{entry}", Route.Access.READ, this::showEntry),
         new Route("PUT", PATH + "/{entry}", Route.Access.RULES, this::add),
         new Route("DELETE", PATH + "/{entry}", Route.Access.RULES, this::remove));
@@ -104,25 +97,18 @@ final class ListRoutes {
   }
 
   private CompletableFuture<Reply> add(Request request) {
-    ListEntry.Builder entry = ListEntry.newBuilder().setText(entryOf(request)).setPresent(true);
-    OptionalLong lifeMs = OptionalLong.empty();
-    for (Map.Entry<String, JsonNode> field : JsonBody.fieldsOf(request, BODY)) {
-      if (field.getValue().isNull()) {
-        continue;
-      }
-      switch (field.getKey()) {
-        case "reason" -> entry.setReason(reason(field.getValue()));
-        case "expires_at" -> entry.setExpiresMs(milliseconds(field));
-        case "expires_in" -> lifeMs = OptionalLong.of(milliseconds(field));
-        default -> throw Problem.badRequest("there is no field '" + field.getKey() + "'; " + BODY);
-      }
-    }
-    if (entry.hasExpiresMs() && lifeMs.isPresent()) {
-      throw Problem.badRequest("give expires_at or expires_in, but not both");
-    }
+    ListsApi.Edit edit = ListEditJson.addition(request);
     return coordinator
         .lists()
-        .edit(request.arguments().get(0), entry.build(), lifeMs, ChangeRequest.of(request))
+        .edit(request.arguments().get(0), edit.entry(), edit.lifeMs(), ChangeRequest.of(request))
+        .thenApply(ListRoutes::reply);
+  }
+
+  private CompletableFuture<Reply> patch(Request request) {
+    return coordinator
+        .lists()
+        .editSeveral(
+            request.arguments().get(0), ListEditJson.several(request), ChangeRequest.of(request))
         .thenApply(ListRoutes::reply);
   }
 
@@ -135,32 +121,7 @@ final class ListRoutes {
   }
 
   private static String entryOf(Request request) {
-    String text = request.arguments().get(1);
-    ListEntries.refusal(text)
-        .ifPresent(
-            reason -> {
-              throw Problem.badRequest(reason);
-            });
-    return text;
-  }
-
-  private static String reason(JsonNode value) {
-    if (!value.isTextual() || value.asText().length() > ListEntries.MOST_REASON_CHARACTERS) {
-      throw Problem.badRequest(
-          "reason is a text of at most " + ListEntries.MOST_REASON_CHARACTERS + " characters");
-    }
-    return value.asText();
-  }
-
-  private static long milliseconds(Map.Entry<String, JsonNode> field) {
-    JsonNode value = field.getValue();
-    if (!value.isIntegralNumber()
-        || !value.canConvertToLong()
-        || value.asLong() <= 0
-        || value.asLong() > LATEST_EXPIRY_MS) {
-      throw Problem.badRequest(field.getKey() + " is a whole number of milliseconds, above 0");
-    }
-    return value.asLong();
+    return ListEditJson.checked(request.arguments().get(1));
   }
 
   private static Reply reply(ListsApi.Status status) {
@@ -183,6 +144,9 @@ final class ListRoutes {
     write(json, entry.getVersion());
     if (!entry.getReason().isEmpty()) {
       json.writeStringField("reason", entry.getReason());
+    }
+    if (!entry.getRule().isEmpty()) {
+      json.writeStringField("rule", entry.getRule());
     }
     if (entry.hasExpiresMs()) {
       json.writeNumberField("expires_at", entry.getExpiresMs());

@@ -13,7 +13,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ListsApi {
   /**
-   * @param rules the rules that test it
+   * @param rules the rules that test it or add to it
    * @param lacking the sites that are not known to use the latest version
    * @param lost those of them that hold changes which the coordinators' log has lost
    */
@@ -34,6 +34,12 @@ public interface ListsApi {
    */
   CompletableFuture<Status> edit(
       String list, ListEntry entry, OptionalLong lifeMs, ChangeRequest request);
+
+  /** An entry to add or to remove, and for how long if it expires after a time. */
+  record Edit(ListEntry entry, OptionalLong lifeMs) {}
+
+  /** Changes different entries in one version. It is no error to remove one that is absent. */
+  CompletableFuture<Status> editSeveral(String list, List<Edit> edits, ChangeRequest request);
 
   /** A file for the body of an upload, which the caller removes. */
   Path newUploadFile();

@@ -127,7 +127,8 @@ public final class RecordJson {
         alert.unheard(),
         bare,
         alert.seats(),
-        alert.summary());
+        alert.summary(),
+        alert.action());
   }
 
   /** Returns how many of the records fit the page. */
@@ -167,6 +168,9 @@ public final class RecordJson {
     json.writeNumberField("as_of", alert.asOfMs());
     json.writeNumberField("raised_at", alert.raisedAtMs());
     Json.writeNames(json, "unheard", alert.unheard());
+    if (alert.action() != null) {
+      ActionJson.write(json, alert.action());
+    }
     Schema stream =
         Join.rowsNamed(alert.stream(), streams.get()).orElse(new Schema(alert.stream(), List.of()));
     json.writeArrayFieldStart("events");

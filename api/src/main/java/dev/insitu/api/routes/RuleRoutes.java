@@ -152,6 +152,9 @@ final class RuleRoutes {
     if (rule.refusal() != null) {
       json.writeStringField("reason", rule.refusal());
     }
+    if (rule.acting() != null) {
+      ActionJson.write(json, rule.acting());
+    }
     json.writeStringField("etag", rule.tag());
   }
 

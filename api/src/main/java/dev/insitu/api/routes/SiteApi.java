@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.api.http.Problem;
 import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.rules.Schema;
@@ -90,6 +91,11 @@ public interface SiteApi extends NodeApi {
 
   /** A list, and the versions that the site's events are tested against. */
   record ListCopy(String name, List<SiteLists.Version> versions, List<String> entries) {}
+
+  /** Asks this member's copy, without a turn on its core. It fails if that copy may be behind. */
+  default CompletableFuture<SiteLists.Found> findEntry(String list, String text, boolean prefix) {
+    return CompletableFuture.failedFuture(Problem.unavailable("this member has no lists"));
+  }
 
   /** All lists as of one moment. The one that is named has its first entries after a given one. */
   default CompletableFuture<List<ListCopy>> lists(String list, String after, int limit) {

@@ -12,7 +12,7 @@ import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Shows which version of a list a site tests each event against. */
+/** Shows which version of a list a site tests each event against, and what that holds. */
 final class SiteListRoutes {
   private SiteListRoutes() {}
 
@@ -20,7 +20,37 @@ final class SiteListRoutes {
     return List.of(
         new Route("GET", "/v1/lists", Route.Access.READ, request -> all(site)),
         new Route("GET", ListRoutes.PATH, Route.Access.READ, request -> show(request, site))
-            .withQuery("after", "limit"));
+            .withQuery("after", "limit"),
+        new Route(
+                "GET",
+                ListRoutes.PATH + "/{entry}",
+                Route.Access.LOOKUP,
+                request -> find(request, site))
+            .withQuery("prefix"));
+  }
+
+  private static CompletableFuture<Reply> find(Request request, SiteApi site) {
+    String list = request.arguments().get(0);
+    return site.findEntry(list, request.arguments().get(1), request.flag("prefix"))
+        .thenApply(
+            found -> {
+              if (found.entry().isEmpty()) {
+                return noSuchEntry(list, found.version()).reply();
+              }
+              return Reply.json(
+                  json -> {
+                    json.writeStringField("entry", found.entry().get().text());
+                    ListRoutes.write(json, found.version());
+                  });
+            });
+  }
+
+  private static Problem noSuchEntry(String list, ListVersion version) {
+    return version.getNumber() == 0
+        ? Problem.notFound("this site has no entries of a list named " + list).with("version", 0)
+        : Problem.notFound("the list " + list + " has no such entry")
+            .with("version", version.getNumber())
+            .with("changed_at", version.getChangedMs());
   }
 
   private static CompletableFuture<Reply> all(SiteApi site) {

@@ -455,14 +455,48 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/List"}
         default: {$ref: "#/components/responses/Problem"}
+    patch:
+      summary: Add and remove up to 1,000 entries as one change. It is no error to remove one that the list lacks.
+      tags: [coordinator]
+      security: [{token: [rules]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: object
+              properties:
+                add:
+                  type: array
+                  items:
+                    type: object
+                    required: [entry]
+                    properties:
+                      entry: {type: string}
+                      reason: {type: string, maxLength: 500}
+                      expires_at: {type: integer, description: Epoch milliseconds.}
+                      expires_in: {type: integer, description: "Milliseconds from now, in place of expires_at."}
+                remove: {type: array, items: {type: string}}
+      responses:
+        "200": {$ref: "#/components/responses/List"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/lists/{name}/{entry}:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}}
       - {name: entry, in: path, required: true, schema: {type: string}}
     get:
       summary: One entry, or 404 if the list lacks it
-      tags: [coordinator]
+      description: >
+        A site's member answers from its own copy, also while the site is cut off, and both of its answers name the list's version.
+        It answers 503 if it may be over a second behind its leader. It also takes a token of the role lookup.
+      tags: [site, coordinator]
       security: [{token: [read]}]
+      x-security-at-site: [{token: [lookup]}]
+      parameters:
+        - {name: prefix, in: query, x-only: site, schema: {type: boolean}, description: Gives the longest entry that begins the text.}
       responses:
         "200": {description: The entry., content: {application/json: {schema: {$ref: "#/components/schemas/ListEntry"}}}}
         default: {$ref: "#/components/responses/Problem"}
@@ -671,7 +705,7 @@ paths:
             application/json:
               schema:
                 type: object
-                properties: {standing: {enum: [same, alike, older, changed, unknown]}}
+                properties: {standing: {enum: [same, alike, older, acted_on, changed, unknown]}}
                 additionalProperties: {type: integer}
         default: {$ref: "#/components/responses/Problem"}
   /v1/explain:
@@ -776,7 +810,7 @@ paths:
               required: [user, role]
               properties:
                 user: {type: string}
-                role: {enum: [ingest, metrics, read, cases, rules, administer]}
+                role: {enum: [ingest, lookup, metrics, read, cases, rules, administer]}
                 site: {type: string, description: Only this site's members take the token.}
                 sha256: {type: string, description: "The digest of a secret that the client has drawn, which should begin with insitu-. It makes the call safe to repeat."}
       responses:
@@ -968,6 +1002,8 @@ components:
               reason: {type: string}
               hint: {type: string}
               current: {type: string}
+              version: {type: integer, description: Of the list that a site has searched.}
+              changed_at: {type: integer}
   schemas:
     Token:
       type: object
@@ -1075,7 +1111,7 @@ components:
         version: {type: integer, description: It is 0 until the list is first filled.}
         changed_at: {type: integer}
         size: {type: integer, description: Only on a coordinator.}
-        rules: {type: array, items: {type: string}, description: Only on a coordinator. The rules that test it.}
+        rules: {type: array, items: {type: string}, description: Only on a coordinator. The rules that test it or add to it.}
         lacking: {type: array, items: {type: string}, description: Only on a coordinator. The sites that lack the latest version.}
         holding_lost_changes: {type: array, items: {type: string}, description: The sites that use changes which a restored log has lost.}
         seq: {type: integer, description: Only on a site. The first event that is tested against this version.}
@@ -1090,10 +1126,40 @@ components:
       required: [entry]
       properties:
         entry: {type: string}
-        version: {type: integer, description: The version that last put it.}
+        version: {type: integer, description: "The version that last put it, or at a site the one in use."}
+        rule: {type: string, description: The rule whose alert last put it.}
         changed_at: {type: integer}
         reason: {type: string}
         expires_at: {type: integer}
+    ActionResult: {enum: [added, extended, present, limit, list_unavailable, list_full, invalid_key, removed, restored]}
+    Action:
+      type: object
+      description: What the rule's THEN has done with an alert's key. Revisions and shadows have none.
+      required: [list, acted, result]
+      properties:
+        list: {type: string}
+        acted: {type: boolean}
+        result: {$ref: "#/components/schemas/ActionResult"}
+        reason: {type: string, description: Why it has not acted.}
+        expires_at: {type: integer}
+        list_version: {type: integer, description: A version that has the entry.}
+    RuleAction:
+      type: object
+      description: A rule's THEN, and what all its versions have done.
+      required: [list, at_most_per_hour, added_in_last_hour, not_acted]
+      properties:
+        list: {type: string}
+        for_ms: {type: integer}
+        at_most_per_hour: {type: integer}
+        added_in_last_hour: {type: integer}
+        not_acted: {type: integer, description: How many of its alerts have not acted.}
+        last_not_acted:
+          type: object
+          properties:
+            at: {type: integer}
+            key: {type: string}
+            result: {$ref: "#/components/schemas/ActionResult"}
+            reason: {type: string}
     Names: {type: array, items: {type: string}}
     Streams:
       type: object
@@ -1186,6 +1252,7 @@ components:
         type: {enum: [alert, revision, gap]}
         shadow: {type: boolean, description: Only in the records of a shadow.}
         severity: {enum: [low, medium, high, critical], description: Only if the version that raised it has one.}
+        action: {$ref: "#/components/schemas/Action"}
         raised_at: {type: integer}
         id: {type: string}
         rule: {type: string}
@@ -1270,6 +1337,7 @@ components:
               name: {type: string}
               shadow: {type: boolean, description: Only for a shadow.}
               severity: {enum: [low, medium, high, critical]}
+              action: {$ref: "#/components/schemas/RuleAction"}
               etag: {type: string, description: "For If-Match. It changes with each put or deletion."}
               status:
                 description: The first of these that holds.

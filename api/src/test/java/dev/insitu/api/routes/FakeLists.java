@@ -19,6 +19,7 @@ final class FakeLists implements ListsApi {
       ListEntry.newBuilder()
           .setText("+1")
           .setReason("why")
+          .setRule("two")
           .setExpiresMs(9)
           .setVersion(VERSION)
           .build();
@@ -47,6 +48,12 @@ final class FakeLists implements ListsApi {
   @Override
   public CompletableFuture<Status> edit(
       String list, ListEntry entry, OptionalLong lifeMs, ChangeRequest request) {
+    return completedFuture(STATUS);
+  }
+
+  @Override
+  public CompletableFuture<Status> editSeveral(
+      String list, List<Edit> edits, ChangeRequest request) {
     return completedFuture(STATUS);
   }
 

@@ -9,6 +9,7 @@ import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Route;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.io.IOException;
@@ -75,7 +76,8 @@ class OpenApiTest {
     for (Map.Entry<String, JsonNode> path : document.get("paths").properties()) {
       for (Map.Entry<String, JsonNode> operation : path.getValue().properties()) {
         for (JsonNode role : operation.getValue().path("tags")) {
-          String security = operation.getValue().get("security").toString();
+          JsonNode own = operation.getValue().get("x-security-at-" + role.asText());
+          String security = (own != null ? own : operation.getValue().get("security")).toString();
           documented.add(describe(role.asText(), operation.getKey(), path.getKey(), security));
         }
       }
@@ -117,7 +119,8 @@ class OpenApiTest {
     coordinator.publish(
         List.of(
             new Command.Alert(
-                false, "two", 1, "calls", "+1", 100, 0.8, 2, 3, List.of("s1"), evidence),
+                    false, "two", 1, "calls", "+1", 100, 0.8, 2, 3, List.of("s1"), evidence)
+                .withAction(ActionOutcome.newBuilder().setList("two").setExpiresMs(9).build()),
             new Command.Gap("s1", 1, 2, 3)));
     coordinator.windows.add(new PendingWindow("two", "+1", 100, 0.5, List.of("s1")));
 

@@ -76,6 +76,8 @@ public final class RestorePlanner {
     /** It has the same entries as of the same change, but may lack some reasons or expiries. */
     ALIKE,
     OLDER,
+    /** It lacks the backup's version, and has had no change since but by rules' actions. */
+    ACTED_ON,
     CHANGED,
     /** The log has lost it, and no site has told of its version yet. */
     UNKNOWN
@@ -361,7 +363,24 @@ public final class RestorePlanner {
     if (changedMs == 0 && state.catalog().extras().getFilledListsList().contains(name)) {
       return ListStanding.UNKNOWN;
     }
-    return changedMs > editedMs(saved.getVersion()) ? ListStanding.CHANGED : ListStanding.OLDER;
+    long savedMs = editedMs(saved.getVersion());
+    if (changedMs <= savedMs) {
+      return ListStanding.OLDER;
+    }
+    return lostMs <= savedMs
+            && !rows.hasHad(saved.getVersion())
+            && hasOnlyActionsAfter(savedMs, rows, own)
+        ? ListStanding.ACTED_ON
+        : ListStanding.CHANGED;
+  }
+
+  /** A rule that acts before the operator gets to restore its list must not keep that out. */
+  private static boolean hasOnlyActionsAfter(long atMs, ListRows rows, ListHead own) {
+    boolean[] only = {editedMs(own.getBaseVersion()) <= atMs};
+    rows.scanFeed(
+        rows.versionAt(own, atMs).getNumber(),
+        edit -> only[0] &= !edit.getRule().isEmpty() || edit.getVersion().hasEditedMs());
+    return only[0];
   }
 
   /** The same alert as this log has it. */

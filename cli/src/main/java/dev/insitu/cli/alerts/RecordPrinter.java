@@ -49,14 +49,25 @@ final class RecordPrinter {
     }
     output.line(
         ROW.formatted(
-                record.get("offset"),
-                Output.time(record.get("end").asLong()),
-                type,
-                record.get("rule").asText(),
-                record.get("key").asText(),
-                "%.4f".formatted(record.get("probability").asDouble()),
-                record.get("unheard").valueStream().map(JsonNode::asText).collect(joining(" ")))
-            .stripTrailing());
+                    record.get("offset"),
+                    Output.time(record.get("end").asLong()),
+                    type,
+                    record.get("rule").asText(),
+                    record.get("key").asText(),
+                    "%.4f".formatted(record.get("probability").asDouble()),
+                    record.get("unheard").valueStream().map(JsonNode::asText).collect(joining(" ")))
+                .stripTrailing()
+            + action(record.path("action")));
+  }
+
+  private static String action(JsonNode action) {
+    if (action.isMissingNode()) {
+      return "";
+    }
+    return action.get("acted").asBoolean()
+        ? "  (on the list %s)".formatted(action.get("list").asText())
+        : "  (not added to %s: %s)"
+            .formatted(action.get("list").asText(), action.get("reason").asText());
   }
 
   private void printGap(JsonNode gap) {

@@ -116,7 +116,7 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
     SavedList onlyLost = SavedList.newBuilder().setOnlyLostReasons(true).build();
     if (standing.equals("alike")) {
       return sendAnnotations(onlyLost) ? "restored" : "present";
-    } else if (!standing.equals("older") && !overwrite) {
+    } else if (!standing.equals("older") && !standing.equals("acted_on") && !overwrite) {
       sendAnnotations(onlyLost);
       return "kept";
     }
@@ -133,6 +133,13 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
                   query.with("changed_at", editedMs(list.getVersion())).on(path),
                   entries,
                   beganMs - Time.CLOCKS_DIFFER_MS);
+    } else if (!overwrite) {
+      // All that rules have added since the backup stays on top of it.
+      long savedMs = editedMs(list.getVersion());
+      put =
+          steps
+              .coordinators()
+              .uploadAsOf(query.with("changed_at", savedMs).on(path), entries, savedMs);
     } else {
       put = steps.coordinators().upload(path, query, entries);
     }

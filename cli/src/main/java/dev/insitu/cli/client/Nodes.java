@@ -133,14 +133,20 @@ public final class Nodes {
         throw refused;
       }
     }
+    return uploadAsOf(query.on(path), file, Long.parseLong(seenMs));
+  }
+
+  /** The same, under all edits that were made after an instant. */
+  public JsonNode uploadAsOf(String path, Path file, long seenMs)
+      throws IOException, InterruptedException {
     return upload(
-        query.on(path),
+        path,
         file,
         clusterTime(),
         "Content-Type",
         "text/plain",
         "Seen-Changed-At",
-        seenMs);
+        Long.toString(seenMs));
   }
 
   /** The same, as if it had been asked for at an earlier instant. */

@@ -43,7 +43,7 @@ public final class TokenCommand {
         required = true,
         paramLabel = "ROLE",
         description =
-            "ingest, or one of metrics, read, cases, rules and administer, of which each includes those before it.")
+            "ingest, lookup, or one of metrics, read, cases, rules and administer, of which each includes those before it.")
     private String role;
 
     @Option(

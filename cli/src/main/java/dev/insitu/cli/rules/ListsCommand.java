@@ -1,6 +1,7 @@
 package dev.insitu.cli.rules;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -87,13 +89,7 @@ public final class ListsCommand {
       @Parameters(index = "0", paramLabel = "NAME", description = "The list.") String name,
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "ENTRY") List<String> entries)
       throws IOException, InterruptedException {
-    String body =
-        Output.JSON
-            .createObjectNode()
-            .put("reason", reason)
-            .put("expires_in", life == null ? null : (Long) milliseconds(life))
-            .toString();
-    edit(target, output, "PUT", name, entries, body);
+    edit(target, output, "PUT", name, entries, notes(reason, life).toString());
   }
 
   @Command(description = "Removes entries.")
@@ -104,6 +100,47 @@ public final class ListsCommand {
       @Parameters(index = "1..*", arity = "1..*", paramLabel = "ENTRY") List<String> entries)
       throws IOException, InterruptedException {
     edit(target, output, "DELETE", name, entries, "");
+  }
+
+  @Command(description = "Adds and removes up to 1,000 entries as one change.")
+  void change(
+      @Mixin Target target,
+      @Mixin Output output,
+      @Option(names = "--add", paramLabel = "ENTRY", description = "Adds it. May be repeated.")
+          @Nullable List<String> added,
+      @Option(
+              names = "--remove",
+              paramLabel = "ENTRY",
+              description = "Removes it, if the list has it. May be repeated.")
+          @Nullable List<String> removed,
+      @Option(
+              names = "--reason",
+              paramLabel = "TEXT",
+              description = "Why the added ones are on the list.")
+          @Nullable String reason,
+      @Option(
+              names = "--for",
+              paramLabel = "TIME",
+              description = "Removes the added ones after so long, such as 90m, 12h or 7d.")
+          @Nullable String life,
+      @Parameters(paramLabel = "NAME", description = "The list.") String name)
+      throws IOException, InterruptedException {
+    if (added == null && removed == null) {
+      throw new IllegalArgumentException("give --add or --remove");
+    }
+    ObjectNode body = Output.JSON.createObjectNode();
+    for (String entry : Objects.requireNonNullElse(added, List.<String>of())) {
+      body.withArrayProperty("add").add(notes(reason, life).put("entry", entry));
+    }
+    body.set("remove", Output.JSON.valueToTree(removed));
+    printChange(output, target.coordinators().change("PATCH", pathOf(name), body.toString()));
+  }
+
+  private static ObjectNode notes(@Nullable String reason, @Nullable String life) {
+    return Output.JSON
+        .createObjectNode()
+        .put("reason", reason)
+        .put("expires_in", life == null ? null : (Long) milliseconds(life));
   }
 
   @Command(description = "Shows all lists, one list with its first entries, or one entry.")
@@ -119,23 +156,37 @@ public final class ListsCommand {
               paramLabel = "SITE",
               description = "Shows this site's copy. With --url, give its members instead.")
           @Nullable String site,
+      @Option(
+              names = "--prefix",
+              description = "Shows the site's longest entry that begins the text.")
+          boolean prefix,
       @Parameters(index = "0", arity = "0..1", paramLabel = "NAME", description = "The list.")
           @Nullable String name,
       @Parameters(index = "1", arity = "0..1", paramLabel = "ENTRY") @Nullable String entry)
       throws IOException, InterruptedException {
     if (allEntries && (name == null || entry != null)) {
       throw new IllegalArgumentException("--entries takes the name of a list, and no entry");
-    } else if (site != null && entry != null) {
-      throw new IllegalArgumentException(
-          "only the coordinators show a single entry, so leave out --site");
+    } else if (prefix && (site == null || entry == null)) {
+      throw new IllegalArgumentException("--prefix takes --site, a list and a text");
     }
     Nodes nodes = target.nodesOf(site);
     if (name == null) {
       JsonNode answer = nodes.get(PATH);
       output.result(answer, () -> printLists(output, answer.get("lists").valueStream().toList()));
     } else if (entry != null) {
-      JsonNode answer = nodes.get(pathOf(name) + "/" + Nodes.segment(entry));
-      output.result(answer, () -> printEntries(output, List.of(answer)));
+      JsonNode answer =
+          nodes.get(pathOf(name) + "/" + Nodes.segment(entry) + (prefix ? "?prefix=true" : ""));
+      output.result(
+          answer,
+          () -> {
+            if (site == null) {
+              printEntries(output, List.of(answer));
+            } else {
+              output.line(
+                  "%s is in version %s at %s"
+                      .formatted(answer.get("entry").asText(), answer.get("version"), site));
+            }
+          });
     } else if (allEntries) {
       printAllEntries(nodes, output, name);
     } else {

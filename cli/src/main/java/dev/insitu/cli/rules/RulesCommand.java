@@ -249,6 +249,22 @@ public final class RulesCommand {
     } else {
       RulePreparation.cost(rule).ifPresent(parts::add);
     }
+    JsonNode action = rule.path("action");
+    if (!action.isMissingNode()) {
+      parts.add(
+          "added %,d of at most %,d to %s in the last hour"
+              .formatted(
+                  action.get("added_in_last_hour").asLong(),
+                  action.get("at_most_per_hour").asLong(),
+                  action.get("list").asText()));
+    }
+    if (action.has("last_not_acted")) {
+      parts.add(
+          "at %s an alert did not act, as %s"
+              .formatted(
+                  Output.time(action.at("/last_not_acted/at").asLong()),
+                  action.at("/last_not_acted/reason").asText()));
+    }
     return String.join("; ", parts);
   }
 

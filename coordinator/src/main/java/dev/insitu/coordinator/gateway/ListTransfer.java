@@ -195,6 +195,7 @@ final class ListTransfer {
       if (head.getFirst().hasEdit()) {
         add(head.getFirst().getEdit(), changes, edits);
       }
+      head.getFirst().getSeveralList().forEach(entry -> add(entry, changes, edits));
       edits.setAllExpiries(true);
       return ListUpdate.newBuilder()
           .setEdits(edits.setTo(head.getFirst().getVersion()).setChanges(changes.toBytes()));

@@ -11,7 +11,7 @@ import java.util.stream.Stream;
 public enum Right {
   /** Save events. */
   INGEST,
-  /** Read the metrics. This and each later right is a part of those that follow it. */
+  /** Read the metrics. From here up to ADMINISTER, each right is a part of the next. */
   METRICS,
   /** Read events, alerts, rules and statuses. */
   READ,
@@ -20,7 +20,9 @@ public enum Right {
   /** Change rules and lists. */
   RULES,
   /** Do everything. */
-  ADMINISTER;
+  ADMINISTER,
+  /** Ask a site whether a list has an entry, and nothing else. Whoever may read can do that too. */
+  LOOKUP;
 
   /** Those for which a deployment gets a token. Every release can read a file that lists them. */
   public static final List<Right> DEPLOYED = List.of(INGEST, READ, ADMINISTER);
@@ -40,6 +42,8 @@ public enum Right {
 
   /** This right, and all that are a part of it. */
   public Set<Right> withImplied() {
-    return EnumSet.range(this == INGEST || this == ADMINISTER ? INGEST : METRICS, this);
+    return this == LOOKUP
+        ? EnumSet.of(LOOKUP)
+        : EnumSet.range(this == INGEST || this == ADMINISTER ? INGEST : METRICS, this);
   }
 }

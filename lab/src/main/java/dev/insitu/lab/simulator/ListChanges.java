@@ -67,7 +67,7 @@ final class ListChanges {
     this.world = world;
     this.random = random;
     this.diary = diary;
-    this.names = world.script.lists();
+    this.names = world.script.lists().stream().filter(list -> !list.equals(Bars.LIST)).toList();
     this.streams = world.script.streams();
     if (!names.isEmpty()) {
       world.onEntryApplied = this::noteVersions;
@@ -140,6 +140,9 @@ final class ListChanges {
 
   private void noteVersions(CoordinatorMachine machine) {
     for (ListHead head : machine.coordinator().alertLog().lists().heads()) {
+      if (head.hasFirst() && !head.getFirst().hasUpload() && !head.getFirst().hasEdit()) {
+        contents.putIfAbsent(new Version(head.getName(), head.getFirst().getVersion()), Set.of());
+      }
       Version version = new Version(head.getName(), head.getVersion());
       contents.computeIfAbsent(version, unseen -> entriesOf(machine, head.getName()));
       expiring.computeIfAbsent(

@@ -12,6 +12,7 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
@@ -20,6 +21,7 @@ import dev.insitu.site.WorkLimits;
 import dev.insitu.site.store.SavedEvent;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -98,6 +100,9 @@ public final class Ordeal {
   /** Added to any of those, it gives the same run with {@link Slowdowns}. */
   public static final long WITH_SLOW_SITES = 10 * WITH_STANDBY_FAULTS;
 
+  /** Added to any of those, it gives the same run with {@link Bars}. */
+  public static final long WITH_ACTIONS = 10 * WITH_SLOW_SITES;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -144,6 +149,7 @@ public final class Ordeal {
   private final LaggingRules laggingRules;
   private final StreamChanges streamChanges;
   private final ListChanges listChanges;
+  private final @Nullable Bars bars;
   private final History history;
   private final Senders senders;
   private final @Nullable MembershipChanges membershipChanges;
@@ -151,12 +157,14 @@ public final class Ordeal {
   private long offsetMs;
 
   private long fingerprint;
+  private Map<ActionOutcome.Result, Integer> actions = Map.of();
 
   /**
    * With {@code apart}, no fault begins within seconds of another beginning or ending. The diary,
    * if there is one, is told of every fault, message and record.
    */
-  public Ordeal(long givenSeed, boolean apart, @Nullable Consumer<String> diary) {
+  public Ordeal(long wholeSeed, boolean apart, @Nullable Consumer<String> diary) {
+    long givenSeed = wholeSeed % WITH_ACTIONS;
     long fullSeed = givenSeed % WITH_SLOW_SITES;
     this.forSlowdowns = givenSeed >= WITH_SLOW_SITES ? new SplittableRandom(givenSeed) : null;
     long seed = fullSeed % WITH_STANDBY_FAULTS;
@@ -219,15 +227,19 @@ public final class Ordeal {
         new RuleEdits(new SplittableRandom(37 * seed + 19), sites, workload, extended, isMixed);
     this.keyFloods = new KeyFloods(new SplittableRandom(43 * seed + 29), sites, spanMs, extended);
     this.wideEvents = isWide ? new WideEvents(forRange.split(), sites, spanMs, extended) : null;
+    this.bars =
+        wholeSeed >= WITH_ACTIONS ? new Bars(new SplittableRandom(wholeSeed), spanMs) : null;
+    Script script =
+        workload.script(
+            keyFloods.rules()
+                + extremeKeys.rules()
+                + ruleEdits.rules()
+                + (isMixed ? MixedKeys.RULES : "")
+                + (wideEvents == null ? "" : wideEvents.rules()));
     this.world =
         new World(
             topology,
-            workload.script(
-                keyFloods.rules()
-                    + extremeKeys.rules()
-                    + ruleEdits.rules()
-                    + (isMixed ? MixedKeys.RULES : "")
-                    + (wideEvents == null ? "" : wideEvents.rules())),
+            bars == null ? script : bars.withActions(script),
             plan,
             true,
             random.nextLong());
@@ -291,6 +303,11 @@ public final class Ordeal {
     }
   }
 
+  /** How often the run's alerts have acted in each way. */
+  public Map<ActionOutcome.Result, Integer> actions() {
+    return actions;
+  }
+
   /** The same seed without its tiny limits. */
   public Ordeal withUsualLimits() {
     world.workLimits = WorkLimits.USUAL;
@@ -343,6 +360,9 @@ public final class Ordeal {
     }
     streamChanges.start(spanMs, workload, isMixed);
     listChanges.start(spanMs);
+    if (bars != null) {
+      bars.start(world, diary);
+    }
     if (membershipChanges != null) {
       membershipChanges.start(spanMs);
     }
@@ -366,6 +386,11 @@ public final class Ordeal {
     world.timeline.runUntil(spanMs + CALM_MS + (loadsSlowly ? LAST_LOAD_MS : 0));
     keyFloods.awaitVerdicts(world);
     awaitLevelLogs();
+    if (bars != null) {
+      bars.awaitSites(world);
+      actions = ActionCheck.run(world, history::breached);
+      diary.accept("the alerts' actions were " + actions);
+    }
     listChanges.finish(history);
     readBack();
     Usage usage = Usage.sum(world.meter.minutes());

@@ -4,6 +4,7 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.rules.Value;
 import java.util.List;
 import java.util.Objects;
@@ -15,6 +16,12 @@ final class AlertKinds {
 
   static final List<CommandKind<?>> ALL =
       List.of(
+          CommandKind.of(
+              91,
+              Command.Alert.class,
+              alert -> alert.action() != null,
+              AlertKinds::writeWithAction,
+              AlertKinds::readWithAction),
           CommandKind.of(
               90,
               Command.Alert.class,
@@ -59,6 +66,22 @@ final class AlertKinds {
               in -> new Command.Pending(in.readList(() -> readWindow(in)))));
 
   private AlertKinds() {}
+
+  private static void writeWithAction(EntryWriter out, Command.Alert alert) {
+    out.needs(FeatureLevel.V15);
+    writeWithSeats(out, alert);
+    out.writeBoolean(alert.summary() != null);
+    if (alert.summary() != null) {
+      writeSummary(out, alert.summary());
+    }
+    out.writeBytes(Objects.requireNonNull(alert.action()).toByteArray());
+  }
+
+  private static Command.Alert readWithAction(EntryReader in) {
+    return readWithSeats(in)
+        .withSummary(in.readBoolean() ? readSummary(in) : null)
+        .withAction(Protos.parse(ActionOutcome.parser(), in.readBytes()));
+  }
 
   private static void writeWithSeats(EntryWriter out, Command.Alert alert) {
     out.writeBoolean(alert.revision());

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.message;
 
+import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.rules.Event;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ public interface AlertCommands {
    *
    * @param seats while it is proposed, how many sites its owner had ever heard of
    * @param summary null in a record that was raised before feature level 9
+   * @param action what its rule's THEN has done. Only a record of the log has one.
    */
   record Alert(
       boolean revision,
@@ -33,7 +35,8 @@ public interface AlertCommands {
       List<String> unheard,
       List<Exhibit> evidence,
       int seats,
-      @Nullable AlertSummary summary)
+      @Nullable AlertSummary summary,
+      @Nullable ActionOutcome action)
       implements Published {
     /** It holds whatever sites there are, as does every record of the log. */
     public static final int ANY_SEATS = Integer.MAX_VALUE;
@@ -63,6 +66,38 @@ public interface AlertCommands {
           unheard,
           evidence,
           ANY_SEATS,
+          null,
+          null);
+    }
+
+    public Alert(
+        boolean revision,
+        String rule,
+        int version,
+        String stream,
+        String key,
+        long endMs,
+        double probability,
+        long asOfMs,
+        long raisedAtMs,
+        List<String> unheard,
+        List<Exhibit> evidence,
+        int seats,
+        @Nullable AlertSummary summary) {
+      this(
+          revision,
+          rule,
+          version,
+          stream,
+          key,
+          endMs,
+          probability,
+          asOfMs,
+          raisedAtMs,
+          unheard,
+          evidence,
+          seats,
+          summary,
           null);
     }
 
@@ -89,7 +124,26 @@ public interface AlertCommands {
           unheard,
           evidence,
           seats,
-          other);
+          other,
+          action);
+    }
+
+    public Alert withAction(@Nullable ActionOutcome outcome) {
+      return new Alert(
+          revision,
+          rule,
+          version,
+          stream,
+          key,
+          endMs,
+          probability,
+          asOfMs,
+          raisedAtMs,
+          unheard,
+          evidence,
+          seats,
+          summary,
+          outcome);
     }
 
     public Alert withUnheard(List<String> sites) {
@@ -106,7 +160,8 @@ public interface AlertCommands {
           sites,
           evidence,
           seats,
-          summary);
+          summary,
+          action);
     }
 
     public Alert withProbability(double other) {
@@ -123,7 +178,8 @@ public interface AlertCommands {
           unheard,
           evidence,
           seats,
-          summary);
+          summary,
+          action);
     }
 
     public Alert withEvidence(List<Exhibit> exhibits) {
@@ -140,7 +196,8 @@ public interface AlertCommands {
           unheard,
           exhibits,
           seats,
-          summary);
+          summary,
+          action);
     }
 
     public Alert withSeats(int known) {
@@ -157,7 +214,8 @@ public interface AlertCommands {
           unheard,
           evidence,
           known,
-          summary);
+          summary,
+          action);
     }
   }
 

@@ -34,6 +34,7 @@ final class CoordinatorMonitor {
   private final WorkerPool workers;
   private final LagMonitor lags;
   private final DetectionMetrics detection;
+  private final ActionMonitor actions;
   private OptionalLong lossFoundMs = OptionalLong.empty();
   private SiteList sites;
 
@@ -71,6 +72,7 @@ final class CoordinatorMonitor {
           phases.onAlert(latencyMs);
         });
     detection = new DetectionMetrics(metrics, runtime::monotonicMs);
+    actions = new ActionMonitor(logService.state(), metrics.registry());
     metrics.onCopy(this::sampleLags);
     ShardMetrics.describe(metrics, coordinator, BUDGET_BYTES);
     metrics.coreGauge(
@@ -179,7 +181,12 @@ final class CoordinatorMonitor {
   Optional<String> warning() {
     return coordinator.liveness().isDrained()
         ? Optional.of("it is drained, and can be stopped and removed")
-        : Stream.of(lags.warning(), whyFileIsBehind(), whyFileIsAhead(), whyAConnectorIsIdle())
+        : Stream.of(
+                lags.warning(),
+                actions.warning(runtime.nowMs()).filter(any -> active),
+                whyFileIsBehind(),
+                whyFileIsAhead(),
+                whyAConnectorIsIdle())
             .flatMap(Optional::stream)
             .reduce((first, second) -> first + "; " + second);
   }

@@ -11,6 +11,7 @@ import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.TokensApi;
 import dev.insitu.host.config.Right;
 import dev.insitu.host.config.Tokens;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;
@@ -134,6 +135,9 @@ public final class TokenService implements TokensApi {
     return all()
         .thenCompose(
             before -> {
+              if (role == Right.LOOKUP) {
+                FeatureGate.require(state.catalog(), FeatureLevel.V15, "tokens for lookups");
+              }
               Optional<Listed> known = find(digest, before);
               if (known.isPresent() && !state.tokens().hasAdded(digest)) {
                 // The log can't judge a token of the deployment file, or one that it has lost.

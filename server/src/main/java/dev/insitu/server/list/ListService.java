@@ -13,6 +13,7 @@ import dev.insitu.api.routes.ListsApi;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.proto.ChangeOutcome;
@@ -42,6 +43,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 
 /**
  * Reads and changes the lists in the coordinators' log. It has threads of its own, so no list holds
@@ -78,7 +80,7 @@ public final class ListService implements ListsApi, AutoCloseable {
     Folders.delete(folder);
   }
 
-  /** The lists that were put, that a rule tests, or that this node's rules file declares. */
+  /** The lists that were put, that a rule names, or that this node's rules file declares. */
   public SortedSet<String> names() {
     AlertLogStateMachine state = log.get();
     SortedSet<String> names = new TreeSet<>(runtime.script().lists());
@@ -89,6 +91,7 @@ public final class ListService implements ListsApi, AutoCloseable {
         .map(Schema.Column::test)
         .filter(Objects::nonNull)
         .forEach(test -> names.add(test.list()));
+    state.rules().forEach(version -> names.addAll(version.rule().namedLists()));
     return names;
   }
 
@@ -128,21 +131,51 @@ public final class ListService implements ListsApi, AutoCloseable {
     requireLevel();
     requireKnown(list);
     long nowMs = runtime.nowMs();
-    ListEntry.Builder dated = entry.toBuilder();
-    lifeMs.ifPresent(ms -> dated.setExpiresMs(nowMs + ms));
     return new Change(
-        "edit " + Change.contentOf(entry) + " " + lifeMs.orElse(0),
+        contentOf(entry, lifeMs),
         List.of(
             ListCommands.edit(
                 EditList.newBuilder()
                     .setList(list)
-                    .setEntry(dated)
+                    .setEntry(dated(entry, lifeMs, nowMs))
                     .setAtMs(nowMs)
                     .setRenews(entry.getPresent()))),
-        List.of(
-            new Act(
-                by, Act.Kind.LIST, list, entry.getPresent() ? "add" : "remove", entry.getText())),
+        List.of(actOf(list, entry, by)),
         refusal -> explain(list, refusal));
+  }
+
+  @Override
+  public CompletableFuture<Status> editSeveral(
+      String list, List<Edit> edits, ChangeRequest request) {
+    return change(list, request, () -> editOf(list, edits, request.by()));
+  }
+
+  private Change editOf(String list, List<Edit> edits, Caller by) {
+    FeatureGate.require(log.get().catalog(), FeatureLevel.V15, "changes of several entries");
+    requireKnown(list);
+    EditList.Builder edit = EditList.newBuilder().setList(list).setAtMs(runtime.nowMs());
+    edits.forEach(one -> edit.addSeveral(dated(one.entry(), one.lifeMs(), edit.getAtMs())));
+    return new Change(
+        edits.stream()
+            .map(one -> contentOf(one.entry(), one.lifeMs()))
+            .collect(Collectors.joining("\n", "several\n", "")),
+        List.of(ListCommands.edit(edit)),
+        edits.stream().map(one -> actOf(list, one.entry(), by)).toList(),
+        refusal -> explain(list, refusal));
+  }
+
+  private static ListEntry dated(ListEntry entry, OptionalLong lifeMs, long nowMs) {
+    return lifeMs.isEmpty()
+        ? entry
+        : entry.toBuilder().setExpiresMs(nowMs + lifeMs.getAsLong()).build();
+  }
+
+  private static String contentOf(ListEntry entry, OptionalLong lifeMs) {
+    return "edit " + Change.contentOf(entry) + " " + lifeMs.orElse(0);
+  }
+
+  private static Act actOf(String list, ListEntry entry, Caller by) {
+    return new Act(by, Act.Kind.LIST, list, entry.getPresent() ? "add" : "remove", entry.getText());
   }
 
   @Override
@@ -335,7 +368,7 @@ public final class ListService implements ListsApi, AutoCloseable {
     List<String> rules =
         state.rules().stream()
             .map(RuleVersion::rule)
-            .filter(rule -> rule.lists().contains(head.getName()))
+            .filter(rule -> rule.namedLists().contains(head.getName()))
             .map(Rule::name)
             .toList();
     return new Status(head, rules, lacking, lists.holdersOfLostChanges(head));

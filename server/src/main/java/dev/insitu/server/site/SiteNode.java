@@ -33,6 +33,7 @@ import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.server.runtime.Role;
 import dev.insitu.site.Site;
 import dev.insitu.site.ids.IdLimits;
+import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.MissingStateException;
@@ -131,6 +132,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final ForcedVotes forcedVotes;
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private final BacktestWorker backtests;
+  private final Freshness freshness;
   private boolean leading;
   private long polledMs;
   private long attentiveUntilMs = Long.MIN_VALUE;
@@ -168,6 +170,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     site.keepIdsOn(idPages, IdLimits.USUAL);
     archives = new ArchiveStore(config.data().resolve("archive"));
     site.keepArchivesIn(archives);
+    freshness = new Freshness(() -> runtime.log().barrier(), runtime::monotonicMs);
     catalogQuestions = new CatalogQuestions(runtime);
     forcedVotes = new ForcedVotes(runtime);
     senders = new SenderWitnesses(runtime, site);
@@ -634,7 +637,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         () -> {
           SortedSet<String> names = site.lists().names();
           names.addAll(runtime.script().lists());
-          site.rules().inForce().forEach(rule -> names.addAll(rule.lists()));
+          site.rules().inForce().forEach(rule -> names.addAll(rule.namedLists()));
           return names.stream()
               .map(
                   name ->
@@ -646,6 +649,22 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
                               : List.of()))
               .toList();
         });
+  }
+
+  @Override
+  public CompletableFuture<SiteLists.Found> findEntry(String list, String text, boolean prefix) {
+    return freshness
+        .check()
+        .thenApply(
+            isFresh -> {
+              SiteLists.Found found = site.lists().find(list, text, prefix);
+              // A member that begins anew has no lists, so this is asked afterwards.
+              if (!isFresh || !begun || catalog.version() == 0) {
+                throw Problem.unavailable(
+                    hindrance().orElse("this member is over a second behind its site's leader"));
+              }
+              return found;
+            });
   }
 
   @Override

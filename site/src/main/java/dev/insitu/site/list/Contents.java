@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One version of a list: a layer, on top of the contents that it changes. What it holds never
- * changes.
+ * changes, and any thread may {@link #find} an entry.
  *
  * <p>The layer may also be a copy of what lies below. That is passed over while it is being
  * written, and then takes the place of all below it.
@@ -22,8 +22,8 @@ final class Contents {
   static final Contents EMPTY = new Contents(new Edits(), null, false);
 
   private final Layer layer;
-  private @Nullable Contents below;
-  private boolean unfinishedCopy;
+  private volatile @Nullable Contents below;
+  private volatile boolean unfinishedCopy;
 
   private Contents(Layer layer, @Nullable Contents below, boolean unfinishedCopy) {
     this.layer = layer;
@@ -82,7 +82,9 @@ final class Contents {
   }
 
   private @Nullable Change find(byte[] text, int length, long hash) {
-    for (Contents at = this; at != null; at = at.below) {
+    for (Contents at = this, next; at != null; at = next) {
+      // It is read first, so that another thread never misses both a copy and what lay below it.
+      next = at.below;
       Change change = at.unfinishedCopy ? null : at.layer.find(text, length, hash);
       if (change != null) {
         return change.present() ? change : null;

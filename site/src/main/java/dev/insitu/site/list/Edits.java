@@ -1,7 +1,6 @@
 package dev.insitu.site.list;
 
 import dev.insitu.protocol.list.Change;
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -18,12 +17,33 @@ final class Edits implements Layer {
   /** An edit, its entry and its place in the table, with an entry of a usual length. */
   static final int BYTES_EACH = 128;
 
-  /** {@code older} is the previous edit with the same hash. */
-  private record Edit(Change change, int number, @Nullable Edit older) {}
+  /** {@code older} is the previous edit in the same bucket. */
+  private record Edit(Change change, int number, long hash, @Nullable Edit older) {}
 
+  /** A chain only ever gains a head, so any thread may search while one adds. */
   private static final class Table {
-    final Long2ObjectOpenHashMap<Edit> newestByHash = new Long2ObjectOpenHashMap<>();
+    volatile @Nullable Edit[] buckets = new Edit[1];
     final List<Change> changes = new ArrayList<>();
+
+    void add(Change change) {
+      changes.add(change);
+      if (2 * changes.size() <= buckets.length) {
+        link(buckets, changes.size() - 1);
+        return;
+      }
+      Edit[] more = new Edit[4 * buckets.length];
+      for (int number = 0; number < changes.size(); number++) {
+        link(more, number);
+      }
+      buckets = more;
+    }
+
+    private void link(@Nullable Edit[] into, int number) {
+      Change change = changes.get(number);
+      long hash = EntryHash.of(change.entry(), change.entry().length);
+      int bucket = (int) hash & (into.length - 1);
+      into[bucket] = new Edit(change, number, hash, into[bucket]);
+    }
   }
 
   private final Table table;
@@ -45,24 +65,25 @@ final class Edits implements Layer {
 
   /** These edits and some more. Only for one that {@link #isExtensible}. */
   Edits with(List<Change> more) {
-    for (Change change : more) {
-      long hash = EntryHash.of(change.entry(), change.entry().length);
-      table.newestByHash.put(
-          hash, new Edit(change, table.changes.size(), table.newestByHash.get(hash)));
-      table.changes.add(change);
-    }
+    more.forEach(table::add);
     return new Edits(table, table.changes.size());
   }
 
   @Override
   public @Nullable Change find(byte[] text, int length, long hash) {
-    for (Edit edit = table.newestByHash.get(hash); edit != null; edit = edit.older()) {
-      byte[] entry = edit.change().entry();
-      if (edit.number() < count && Arrays.equals(entry, 0, entry.length, text, 0, length)) {
+    @Nullable Edit[] buckets = table.buckets;
+    for (Edit edit = buckets[(int) hash & (buckets.length - 1)];
+        edit != null;
+        edit = edit.older()) {
+      if (edit.hash() == hash && edit.number() < count && isOf(edit.change(), text, length)) {
         return edit.change();
       }
     }
     return null;
+  }
+
+  private static boolean isOf(Change change, byte[] text, int length) {
+    return Arrays.equals(change.entry(), 0, change.entry().length, text, 0, length);
   }
 
   @Override

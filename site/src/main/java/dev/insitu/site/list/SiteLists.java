@@ -19,15 +19,18 @@ import dev.insitu.rules.Join;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.store.PagedLog;
+import dev.insitu.site.store.SharedPagedLog;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -35,6 +38,8 @@ import java.util.stream.Stream;
 /** The lists in a site's log. Every member follows them, even before its first checkpoint. */
 public final class SiteLists {
   private static final int PAGE_BYTES = 2 * ChangeWriter.PIECE_BYTES;
+
+  private static final int MOST_TRIES = 3;
 
   /** The coordinators have so long to remove an entry that has expired. */
   private static final long EXPIRY_GRACE_MS = 5_000;
@@ -51,11 +56,18 @@ public final class SiteLists {
     }
   }
 
+  /** What a version of a list has for a text. */
+  public record Found(ListVersion version, Optional<Change> entry) {}
+
   /** An update that was replayed before the first checkpoint, and lies on the pages meanwhile. */
   private record Early(long index, long position, int bytes) {}
 
   private final PagedLog pages;
   private final Map<String, HeldList> lists = new TreeMap<>();
+
+  /** The latest use of each list, for other threads. */
+  private final Map<String, HeldList.Use> shown = new ConcurrentHashMap<>();
+
   private final List<Early> early = new ArrayList<>();
   private Set<String> filled = Set.of();
   private boolean begun;
@@ -140,6 +152,32 @@ public final class SiteLists {
     return page;
   }
 
+  /**
+   * The entry of the latest version that is the text, or with {@code prefix} the longest that
+   * begins it. Any thread may ask, if the pages are a {@link SharedPagedLog}.
+   */
+  public Found find(String name, String text, boolean prefix) {
+    for (int tries = 1; ; tries++) {
+      HeldList.Use use = shown.get(name);
+      try {
+        return use == null
+            ? new Found(ListVersion.getDefaultInstance(), Optional.empty())
+            : new Found(use.version(), Optional.ofNullable(use.tested().find(text, prefix)));
+      } catch (SharedPagedLog.Discarded replacedMeanwhile) {
+        if (tries == MOST_TRIES) {
+          throw replacedMeanwhile;
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality") // It spares a write after each entry of the log.
+  private void show(HeldList list) {
+    if (shown.get(list.name) != list.latest()) {
+      shown.put(list.name, list.latest());
+    }
+  }
+
   /** Answers a coordinator that has lost a list. */
   public ListPage answer(ListPageQuestion question) {
     HeldList list = named(question.getList());
@@ -199,6 +237,7 @@ public final class SiteLists {
       return;
     }
     list(update.getList()).apply(index, update, nextSeq, nextPublicSeq);
+    show(list(update.getList()));
     ListPiece piece = update.hasCopy() ? update.getCopy() : update.getPiece();
     if ((update.hasCopy() || update.hasPiece()) && (piece.getNumber() == 0 || piece.getLast())) {
       recount();
@@ -212,6 +251,7 @@ public final class SiteLists {
   public void lapse(long nowMs, long nextSeq, long nextPublicSeq) {
     for (HeldList list : lists.values()) {
       list.lapse(nowMs - EXPIRY_GRACE_MS, nextSeq, nextPublicSeq);
+      show(list);
     }
   }
 
@@ -283,6 +323,7 @@ public final class SiteLists {
                 list.restart(
                     byName.getOrDefault(list.name, ListAnchor.getDefaultInstance()),
                     nextPublicSeq));
+    lists.values().forEach(this::show);
     recount();
     return true;
   }
@@ -300,6 +341,7 @@ public final class SiteLists {
 
   /** No lists, on the same pages. */
   public SiteLists cleared() {
+    shown.clear();
     pages.discardBefore(pages.end());
     return new SiteLists(pages);
   }

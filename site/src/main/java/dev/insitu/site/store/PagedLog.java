@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Bytes that are added at one end, read anywhere, and discarded at the other, on {@link Pages}. */
-public final class PagedLog {
+public sealed class PagedLog permits SharedPagedLog {
   private final Pages pages;
 
   /** The page that is being filled. The first starts empty, as a simulation has many idle sites. */

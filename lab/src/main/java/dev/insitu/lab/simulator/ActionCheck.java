@@ -1,0 +1,239 @@
+package dev.insitu.lab.simulator;
+
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.casework.Casework;
+import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.list.ActionResults;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ActionOutcome;
+import dev.insitu.protocol.proto.ActionOutcome.Result;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.CommitListUpload;
+import dev.insitu.protocol.proto.EditList;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.rules.Action;
+import dev.insitu.rules.ListEntries;
+import dev.insitu.rules.Rule;
+import dev.insitu.site.list.SiteLists;
+import java.util.ArrayList;
+import java.util.EnumMap;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/**
+ * Holds each alert's action against the committed commands. It replays them one by one, sees what
+ * each does to the entries, and works out by itself what every alert had to do.
+ */
+final class ActionCheck {
+  private static final long HOUR_MS = 3_600_000;
+
+  private record Place(String list, String entry) {}
+
+  private final AlertLogStateMachine log;
+  private final Consumer<String> breaches;
+
+  /** The entries that alerts have acted on, each with the time up to which it must stay. */
+  private final Map<Place, Long> owedUntilMs = new HashMap<>();
+
+  private final Map<Place, Long> removedMs = new HashMap<>();
+
+  /** The entries that a put has dropped, which any later put drops again. */
+  private final Set<Place> dropped = new HashSet<>();
+
+  private final Map<String, List<Long>> addedMs = new HashMap<>();
+  private final Map<Result, Integer> results = new EnumMap<>(Result.class);
+
+  private ActionCheck(World world, Consumer<String> breaches) {
+    this.log = Casework.openLog(world.topology, new InMemoryStore());
+    this.breaches = breaches;
+  }
+
+  /** Returns how often each result has occurred. */
+  static Map<Result, Integer> run(World world, Consumer<String> breaches) {
+    ActionCheck check = new ActionCheck(world, breaches);
+    world.alertLog.entries().forEach(entry -> CommandCodec.decode(entry).forEach(check::replay));
+    check.compareWith(world);
+    return check.results;
+  }
+
+  private void replay(Command command) {
+    CommandBody body =
+        command instanceof Command.Envelope it ? it.body() : CommandBody.getDefaultInstance();
+    if (command instanceof Command.Alert alert) {
+      replay(alert);
+    } else if (body.hasEditList()) {
+      replay(body.getEditList());
+    } else if (body.hasCommitListUpload()) {
+      replay(body.getCommitListUpload());
+    } else {
+      apply(command);
+    }
+    if (body.hasExpireListEntries()) {
+      long atMs = body.getExpireListEntries().getAtMs();
+      owedUntilMs
+          .entrySet()
+          .removeIf(owed -> owed.getValue() <= atMs && find(owed.getKey()).isEmpty());
+    }
+  }
+
+  private void replay(EditList edit) {
+    for (ListEntry entry : edit.hasEntry() ? List.of(edit.getEntry()) : edit.getSeveralList()) {
+      Place place = new Place(edit.getList(), entry.getText());
+      if (!entry.getPresent() && find(place).isPresent()) {
+        removedMs.put(place, edit.getAtMs());
+        dropped.remove(place);
+        owedUntilMs.remove(place);
+      } else if (entry.getPresent()) {
+        owedUntilMs.computeIfPresent(place, (same, old) -> endOf(entry));
+      }
+    }
+    apply(ListCommands.edit(edit.toBuilder()));
+  }
+
+  private void replay(CommitListUpload commit) {
+    ListVersion before = log.lists().head(commit.getList()).getVersion();
+    apply(ListCommands.commit(commit.toBuilder()));
+    ListVersion after = log.lists().head(commit.getList()).getVersion();
+    for (Place place : List.copyOf(owedUntilMs.keySet())) {
+      if (place.list().equals(commit.getList()) && !after.equals(before) && find(place).isEmpty()) {
+        owedUntilMs.remove(place);
+        dropped.add(place);
+      }
+    }
+    dropped.stream()
+        .filter(place -> place.list().equals(commit.getList()) && !after.equals(before))
+        .forEach(place -> removedMs.put(place, after.getChangedMs()));
+  }
+
+  private void replay(Command.Alert alert) {
+    Action action =
+        log.ruleOf(alert).flatMap(Rule::action).filter(any -> !alert.revision()).orElse(null);
+    Place place = new Place(action == null ? Bars.LIST : action.list(), alert.key());
+    Optional<ListEntry> before = alert.key().isEmpty() ? Optional.empty() : find(place);
+    ListVersion version = log.lists().head(place.list()).getVersion();
+    long offset = log.records().nextOffset();
+    apply(alert);
+    ActionOutcome outcome =
+        log.records().find(offset).orElse(null) instanceof Command.Alert it ? it.action() : null;
+    boolean isDue = action != null && log.records().nextOffset() > offset;
+    require(isDue == (outcome != null), alert, "has an action, or lacks one");
+    if (outcome == null || !ActionResults.hasActed(outcome)) {
+      require(
+          version.equals(log.lists().head(place.list()).getVersion()),
+          alert,
+          "has not acted, but has changed the list");
+    }
+    if (action != null && outcome != null) {
+      results.merge(outcome.getResult(), 1, Integer::sum);
+      judge(alert, action, outcome.getResult(), before);
+    }
+  }
+
+  private void judge(
+      Command.Alert alert, Action action, Result result, Optional<ListEntry> before) {
+    Place place = new Place(action.list(), alert.key());
+    long nowMs = alert.raisedAtMs();
+    long lossMs = log.lossFoundMs().orElse(Time.MIN_TIME);
+    long beforeMs = before.map(ActionCheck::endOf).orElse(Time.MIN_TIME);
+    long wantedMs =
+        action.lifeMs().isPresent() ? nowMs + action.lifeMs().getAsLong() : Long.MAX_VALUE;
+    List<Long> added = addedMs.computeIfAbsent(alert.rule(), rule -> new ArrayList<>());
+    boolean isValid = ListEntries.refusal(alert.key()).isEmpty();
+    boolean isCleared = alert.endMs() < removedMs.getOrDefault(place, Time.MIN_TIME);
+    boolean mayAct =
+        isValid
+            && alert.endMs() >= lossMs
+            && (!isCleared || (dropped.contains(place) && before.isPresent()));
+    boolean isRight =
+        switch (result) {
+          case ADDED ->
+              mayAct
+                  && beforeMs <= nowMs
+                  && countSince(added, nowMs - HOUR_MS) < action.mostPerHour();
+          case EXTENDED -> mayAct && beforeMs > nowMs && beforeMs < wantedMs;
+          case PRESENT -> mayAct && beforeMs >= wantedMs;
+          case LIMIT ->
+              beforeMs <= nowMs
+                  && countSince(runningMax(added), nowMs - HOUR_MS) >= action.mostPerHour();
+          case INVALID_KEY -> !isValid;
+          case REMOVED -> isCleared;
+          case RESTORED -> alert.endMs() < lossMs;
+          case LIST_UNAVAILABLE -> log.awaitsSiteSinceMs().isPresent() && lossMs > Time.MIN_TIME;
+          case LIST_FULL, UNRECOGNIZED -> false;
+        };
+    require(isRight, alert, "has the wrong result " + result);
+    if (result == Result.ADDED) {
+      added.add(nowMs);
+    }
+    if (Set.of(Result.ADDED, Result.EXTENDED, Result.PRESENT).contains(result)) {
+      long untilMs = Math.max(beforeMs, wantedMs);
+      require(
+          find(place).filter(entry -> endOf(entry) == untilMs).isPresent(),
+          alert,
+          "lacks its entry");
+      owedUntilMs.put(place, untilMs);
+      if (dropped.remove(place) && before.isPresent()) {
+        removedMs.remove(place);
+      }
+    }
+  }
+
+  /** An entry that reaches the log late counts as long as those before it. */
+  private static List<Long> runningMax(List<Long> times) {
+    long[] latest = {Time.MIN_TIME};
+    return times.stream().map(time -> latest[0] = Math.max(latest[0], time)).toList();
+  }
+
+  private static long countSince(List<Long> times, long sinceMs) {
+    return times.stream().filter(time -> time > sinceMs).count();
+  }
+
+  /** Every member must answer as the replay does, for all that is owed and all that was removed. */
+  private void compareWith(World world) {
+    owedUntilMs.keySet().stream()
+        .filter(place -> find(place).isEmpty())
+        .forEach(place -> breaches.accept(place + " has gone before its time"));
+    Set<Place> all = new HashSet<>(owedUntilMs.keySet());
+    all.addAll(removedMs.keySet());
+    world.sites.forEach(
+        (site, members) -> {
+          for (SiteMachine member :
+              world.removedSites.contains(site) ? List.<SiteMachine>of() : members) {
+            for (Place place : all) {
+              SiteLists.Found found =
+                  member.site().lists().find(place.list(), place.entry(), false);
+              if (found.entry().isPresent() != find(place).isPresent()) {
+                breaches.accept(member.name + " is wrong about " + place);
+              }
+            }
+          }
+        });
+  }
+
+  private void apply(Command command) {
+    log.apply(log.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
+  }
+
+  private Optional<ListEntry> find(Place place) {
+    return log.lists().rows(place.list()).find(log.lists().head(place.list()), place.entry());
+  }
+
+  private static long endOf(ListEntry entry) {
+    return entry.hasExpiresMs() ? entry.getExpiresMs() : Long.MAX_VALUE;
+  }
+
+  private void require(boolean holds, Command.Alert alert, String otherwise) {
+    if (!holds) {
+      breaches.accept("the alert " + alert.id() + " " + otherwise);
+    }
+  }
+}
