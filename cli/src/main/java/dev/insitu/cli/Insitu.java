@@ -39,6 +39,7 @@ import dev.insitu.cli.rules.ExplainCommand;
 import dev.insitu.cli.rules.ListsCommand;
 import dev.insitu.cli.rules.RulesCommand;
 import dev.insitu.cli.rules.StreamsCommand;
+import dev.insitu.cli.rules.TablesCommand;
 import dev.insitu.host.Build;
 import java.io.PrintWriter;
 import picocli.CommandLine;
@@ -62,6 +63,7 @@ import picocli.CommandLine.ScopeType;
       StreamsCommand.class,
       RulesCommand.class,
       ListsCommand.class,
+      TablesCommand.class,
       ExplainCommand.class,
       CostsCommand.class,
       AlertsCommand.class,

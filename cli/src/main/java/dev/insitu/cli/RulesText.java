@@ -6,6 +6,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -26,7 +27,7 @@ public record RulesText(Path file, String text) {
   }
 
   /** The rules of a file that declares its streams, or else its one rule on a cluster's. */
-  public List<Rule> rulesFor(List<Schema> streams) {
+  public List<Rule> rulesFor(List<Schema> streams, List<TableSchema> tables) {
     if (declaresStreams()) {
       return script().rules();
     } else if (RULE.matcher(text).results().count() > 1) {
@@ -34,7 +35,7 @@ public record RulesText(Path file, String text) {
           file
               + " has several rules, so it must declare their streams; 'insitu streams list' prints them");
     }
-    return List.of(parse(() -> Script.parseRule(text, streams)));
+    return List.of(parse(() -> Script.parseRule(text, streams, tables)));
   }
 
   /** Such a file also declares its lists. Any other holds one rule for a cluster. */
@@ -43,8 +44,8 @@ public record RulesText(Path file, String text) {
   }
 
   /** Refuses a file's one rule if it tests any other list. */
-  public void requireLists(List<Schema> streams, List<String> lists) {
-    parse(() -> Script.parseRule(text, streams, lists));
+  public void requireLists(List<Schema> streams, List<String> lists, List<TableSchema> tables) {
+    parse(() -> Script.parseWritten(text, streams, lists, tables));
   }
 
   private <T> T parse(Supplier<T> parser) {

@@ -6,12 +6,15 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
+import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Value;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /** The pieces of JSON that several answers share. */
@@ -105,10 +108,41 @@ public final class Json {
       boolean isLeftOut =
           event.values().get(column) instanceof Value.Absent
               && !Value.ABSENT.equals(stream.columns().get(column).fallback());
-      if (!stream.columns().get(column).isHidden() && !isLeftOut) {
+      if (stream.columns().get(column).isHidden()) {
+        writeLookup(json, stream.columns().get(column), event.values().get(column));
+      } else if (!isLeftOut) {
         json.writeFieldName(stream.columns().get(column).name());
         writeValue(json, stream.columns().get(column), event.values().get(column));
       }
+    }
+  }
+
+  /** Under its own text, if it has a value. For an uncertain key, it has one for each outcome. */
+  private static void writeLookup(JsonGenerator json, Schema.Column hidden, Value answer)
+      throws IOException {
+    ListTest test = hidden.test();
+    if (test == null || test.table() == null || answer instanceof Value.Absent) {
+      return;
+    }
+    json.writeFieldName(hidden.name());
+    if (test.uncertain() != ListTest.CERTAIN && answer instanceof Value.Text packed) {
+      json.writeStartObject();
+      for (Map.Entry<String, Value> found : ListTest.unpack(packed.text()).entrySet()) {
+        json.writeFieldName(found.getKey());
+        writeValue(json, test.field(), found.getValue());
+      }
+      json.writeEndObject();
+    } else {
+      writeValue(json, hidden, answer);
+    }
+  }
+
+  /** Writes a table's row as fields, in the form in which it is put. */
+  public static void writeRow(JsonGenerator json, TableSchema table, List<Value> values)
+      throws IOException {
+    for (int column = 0; column < values.size(); column++) {
+      json.writeFieldName(table.columns().get(column).name());
+      writeValue(json, table.columns().get(column), values.get(column));
     }
   }
 

@@ -8,6 +8,9 @@ import java.util.regex.Pattern;
 
 /** Reads a list as people save it: an entry a line, with any blank lines and spaces around them. */
 public final class ListFile {
+  public static final String ROUNDED =
+      "a spreadsheet has rounded this number: format the column as text, and export it again";
+
   /** A line is not kept beyond this, since no entry is nearly as long. */
   private static final int MOST_LINE_CHARACTERS = 4096;
 
@@ -109,14 +112,17 @@ public final class ListFile {
     return false;
   }
 
+  public static boolean isRounded(String entry) {
+    return entry.contains("E+") && entry.matches("[0-9]([.,][0-9]+)?E\\+[0-9]{2}");
+  }
+
   /** Such a line would load, and then never match an event. */
   private static Optional<String> signOfTable(String entry) {
     if (entry.startsWith("\"") && entry.endsWith("\"")) {
       return Optional.of("the entry is in quotes, as in a CSV file: save the list as plain text");
     }
-    if (entry.contains("E+") && entry.matches("[0-9]([.,][0-9]+)?E\\+[0-9]{2}")) {
-      return Optional.of(
-          "a spreadsheet has rounded this number: format the column as text, and export it again");
+    if (isRounded(entry)) {
+      return Optional.of(ROUNDED);
     }
     boolean separated = SEPARATOR.matcher(entry).find();
     if (entry.startsWith("```") || (separated && COMMENT.matcher(entry).find())) {

@@ -118,7 +118,7 @@ class BacktestTest {
                 .map(it -> (int) it.alerts()))
         .as(rule.text())
         .isEqualTo(
-            Variants.of(rule, script.streams()).dials().stream()
+            Variants.of(rule).dials().stream()
                 .flatMap(it -> it.settings().stream())
                 .map(it -> matches(it.rule(), sites.saved, sinceMs, untilMs).size())
                 .toList());
@@ -170,7 +170,7 @@ class BacktestTest {
             .toList());
     Replay live =
         new Replay(
-            new Script(all.streams(), List.of(pattern), all.lists()),
+            all.with(List.of(pattern)),
             pattern.stream(),
             sites.topology.siteList().names(),
             Replay.Settings.of(Plan.ADAPTIVE),

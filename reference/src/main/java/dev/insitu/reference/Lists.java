@@ -6,20 +6,39 @@ import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The contents of lists, as plain sets. One that is not named is empty. */
-public record Lists(Map<String, Set<String>> entries) {
+/** The contents of lists and tables, as plain sets and maps. One that is not named is empty. */
+public record Lists(Map<String, Set<String>> entries, Map<String, Rows> tables) {
   public static final Lists NONE = new Lists(Map.of());
+
+  /** A table's rows by their keys. Each has a value for each of its columns. */
+  public record Rows(TableSchema table, Map<String, List<Value>> byKey) {}
+
+  public Lists(Map<String, Set<String>> entries) {
+    this(entries, Map.of());
+  }
+
+  /** Those of a list, or the keys of a table. */
+  public Set<String> keysOf(String name) {
+    Rows rows = tables.get(name);
+    return rows == null ? entries.getOrDefault(name, Set.of()) : rows.byKey().keySet();
+  }
 
   /** An event of the named stream, as a rule with these rows sees it. */
   public Event rowOf(Schema rows, String stream, Event sent) {
@@ -52,12 +71,22 @@ public record Lists(Map<String, Set<String>> entries) {
         .forEach(
             withEveryOutcome(event),
             (world, probability) -> {
-              if (Expressions.evaluate(test.operand(), world) instanceof Value.Text text) {
+              Value key = Expressions.evaluate(test.operand(), world);
+              if (key instanceof Value.Text text) {
                 possible.add(text.text());
+              } else if (key instanceof Value.Int whole) {
+                possible.add(Long.toString(whole.number()));
               }
             });
+    if (test.table() != null) {
+      SortedMap<String, Value> found = new TreeMap<>();
+      possible.forEach(key -> found.put(key, valueOf(test, key)));
+      return test.uncertain() == ListTest.CERTAIN
+          ? found.values().stream().findAny().orElse(Value.ABSENT)
+          : ListTest.pack(found);
+    }
     SortedSet<String> passing = new TreeSet<>(possible);
-    passing.removeIf(text -> !passes(test, text));
+    passing.removeIf(text -> longestEntry(test, text).isEmpty());
     if (test.uncertain() != ListTest.CERTAIN) {
       return ListTest.pack(passing);
     }
@@ -79,11 +108,26 @@ public record Lists(Map<String, Set<String>> entries) {
     return value instanceof Value.Chance ? new Value.Chance(0.5) : value;
   }
 
-  private boolean passes(ListTest test, String text) {
-    Set<String> list = entries.getOrDefault(test.list(), Set.of());
-    return test.prefix()
-        ? IntStream.rangeClosed(1, Math.min(text.length(), ListEntries.MOST_BYTES))
-            .anyMatch(end -> list.contains(text.substring(0, end)))
-        : list.contains(text);
+  private Value valueOf(ListTest lookup, String key) {
+    Rows rows = tables.get(lookup.list());
+    int column = rows == null ? -1 : rows.table().asStream().indexOf(lookup.field().name());
+    return longestEntry(lookup, key)
+        .map(
+            entry ->
+                rows == null || column < 0
+                    ? lookup.field().whenMissing()
+                    : Objects.requireNonNull(rows.byKey().get(entry)).get(column))
+        .orElse(Value.ABSENT);
+  }
+
+  private Optional<String> longestEntry(ListTest test, String text) {
+    Stream<String> candidates =
+        test.prefix()
+            ? IntStream.rangeClosed(1, Math.min(text.length(), ListEntries.MOST_BYTES))
+                .mapToObj(end -> text.substring(0, end))
+            : Stream.of(text);
+    return candidates
+        .filter(keysOf(test.list())::contains)
+        .max(Comparator.comparingInt(String::length));
   }
 }

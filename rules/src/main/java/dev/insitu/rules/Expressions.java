@@ -264,7 +264,7 @@ public final class Expressions {
       return position == Predicate.SITE ? "site" : "time";
     }
     Schema.Column column = stream.columns().get(position);
-    if (column.test() != null) {
+    if (column.test() != null && column.test().table() == null) {
       return "(" + column.name() + ")";
     }
     return column.name() + (column.scale() == 0 ? "" : " * " + BigInteger.TEN.pow(column.scale()));

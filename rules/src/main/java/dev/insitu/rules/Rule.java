@@ -10,6 +10,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SortedSet;
@@ -331,7 +332,7 @@ public record Rule(
     return read;
   }
 
-  /** The names of the lists that it tests. */
+  /** The names of the lists that it tests, and of the tables that it looks up. */
   public SortedSet<String> lists() {
     return stream.columns().stream().anyMatch(Schema.Column::isHidden)
         ? stream.listsOf(columns())
@@ -343,6 +344,17 @@ public record Rule(
     SortedSet<String> named = new TreeSet<>(lists());
     action.ifPresent(it -> named.add(it.list()));
     return named;
+  }
+
+  /** The tables that it looks up, with only the columns that it reads. */
+  public List<TableSchema> tables() {
+    return TableSchema.merged(
+        columns().stream()
+            .mapToObj(position -> stream.columns().get(position).test())
+            .filter(Objects::nonNull)
+            .flatMap(ListTest::withInner)
+            .map(ListTest::table)
+            .filter(Objects::nonNull));
   }
 
   public boolean covers(String site) {

@@ -38,7 +38,10 @@ public enum ScalarFunction {
   DAYOFWEEK("DAYOFWEEK(%s, %s)", 60),
   MONTH("MONTH(%s, %s)", 60),
   /** The same as LIKE, but in the pattern a ! makes the next character stand for itself. */
-  ESCAPED_LIKE("(%s LIKE %s ESCAPE '!')", 200);
+  ESCAPED_LIKE("(%s LIKE %s ESCAPE '!')", 200),
+
+  /** Not in the language: the value for this key among those that {@link ListTest} has packed. */
+  PICK("(%s PICKS FROM %s)", 1_000);
 
   final String format;
 
@@ -74,6 +77,8 @@ public enum ScalarFunction {
       case LOWER -> new Value.Text(LowerCase.of(text(first)));
       case LENGTH -> new Value.Int(text(first).codePointCount(0, text(first).length()));
       case AMONG -> new Value.Int(ListTest.isAmong(text(first), text(last)) ? 1 : 0);
+      case PICK ->
+          ListTest.unpack(text(last)).getOrDefault(TableSchema.entryOf(first), Value.ABSENT);
       case LIKE -> new Value.Int(isLike(text(first), text(last).split("%", -1)) ? 1 : 0);
       case ESCAPED_LIKE -> new Value.Int(isLike(text(first), piecesOf(text(last))) ? 1 : 0);
       case HOUR, DAYOFWEEK, MONTH ->

@@ -6,6 +6,7 @@ import java.math.BigDecimal;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -67,6 +68,10 @@ public record Schema(
     }
 
     public static Column hidden(String name, ListTest test) {
+      if (test.table() != null && test.uncertain() == ListTest.CERTAIN) {
+        Column field = test.field();
+        return new Column(name, field.type, Value.ABSENT, field.precision, field.scale, test);
+      }
       return new Column(
           name,
           test.uncertain() == ListTest.CERTAIN ? Type.BOOLEAN : Type.TEXT,
@@ -251,13 +256,13 @@ public record Schema(
     return sources().stream().mapToLong(it -> it.lateness.declaredMs()).max().orElseThrow();
   }
 
-  /** The lists that the columns at these positions test. */
+  /** The lists and tables that the columns at these positions depend on. */
   public SortedSet<String> listsOf(BitSet positions) {
     SortedSet<String> lists = new TreeSet<>();
     for (int position : positions.stream().toArray()) {
       ListTest test = columns.get(position).test();
       if (test != null) {
-        lists.add(test.list());
+        lists.addAll(test.lists());
       }
     }
     return lists;
@@ -271,9 +276,16 @@ public record Schema(
     return text()
         + IntStream.range(0, columns.size())
             .filter(position -> columns.get(position).isHidden())
-            .mapToObj(position -> "\n" + position + " " + columns.get(position).name())
+            .mapToObj(this::storedLines)
             .collect(joining())
         + lateness.storedLine();
+  }
+
+  /** A lookup's line follows what it needs to know of its table. */
+  private String storedLines(int position) {
+    Column column = columns.get(position);
+    TableSchema table = Objects.requireNonNull(column.test()).table();
+    return (table == null ? "" : "\n" + table.text()) + "\n" + position + " " + column.name();
   }
 
   /** The position of the named column, or -1. */

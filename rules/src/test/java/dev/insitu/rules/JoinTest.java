@@ -29,7 +29,7 @@ class JoinTest {
           y ON t       | y ON ^u                  | does not read a stream u
           n = 'b'      | ^a = 1                   | stream t has no column a
           x ON.*       | y ON t AS n = ^x.n       | step x is not defined
-          t PARTITION.* | ^t WITHIN 1 HOUR HAVING COUNT(*) > 1 | HAVING reads one stream
+          t PARTITION.* | t WITHIN 1 HOUR HAVING ^COUNT(*) > 1 | does not name its stream
           """)
   void pointsAtTheMistake(String old, String marked, String message) {
     String text = RULE.replaceFirst(old, marked);

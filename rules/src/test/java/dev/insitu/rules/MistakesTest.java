@@ -27,7 +27,7 @@ class MistakesTest {
       quoteCharacter = '`',
       textBlock =
           """
-          CREATE STREAM | CREATE ^TABLE             | unexpected TABLE         | RULE or STREAM
+          CREATE STREAM | CREATE ^VIEW              | unexpected VIEW          | STREAM or TABLE
           CREATE RULE two | CREATE LIST l; CREATE LIST ^l; CREATE RULE two | already a list l | rename
           CREATE RULE one | ^RULE one               | unexpected RULE          | CREATE
           n INT         | n ^FLOAT                  | unexpected FLOAT         | INT, TEXT or UNCERTAIN

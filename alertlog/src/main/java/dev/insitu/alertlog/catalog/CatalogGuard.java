@@ -5,7 +5,9 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.ChangeReceipt;
+import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.rules.Lateness;
+import dev.insitu.rules.Script;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -32,7 +34,13 @@ public final class CatalogGuard implements ChangeGuard {
           ? Optional.empty()
           : Optional.of(ChangeOutcome.CHANGE_CATALOG_CONFLICT);
     }
-    return catalog.rulebook().versions().obstacleTo(ChangeGuard.bodyOf(command).getChangeRule());
+    CommandBody body = ChangeGuard.bodyOf(command);
+    if (body.hasDeclareTable()) {
+      return catalog.rulebook().canTake(Script.parseTable(body.getDeclareTable().getText()))
+          ? Optional.empty()
+          : Optional.of(ChangeOutcome.CHANGE_CATALOG_CONFLICT);
+    }
+    return catalog.rulebook().versions().obstacleTo(body.getChangeRule());
   }
 
   @Override
@@ -51,7 +59,7 @@ public final class CatalogGuard implements ChangeGuard {
 
   @Override
   public void noteResult(Command command, ChangeReceipt.Builder receipt) {
-    if (command instanceof Command.Envelope envelope) {
+    if (command instanceof Command.Envelope envelope && !envelope.body().hasDeclareTable()) {
       catalog.rulebook().versions().noteResult(envelope.body().getChangeRule(), receipt);
     }
   }

@@ -11,6 +11,7 @@ import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CatalogExtras;
+import dev.insitu.protocol.proto.DeclareTable;
 import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.protocol.proto.SiteRemoval;
 import dev.insitu.rules.Lateness;
@@ -19,6 +20,7 @@ import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -182,7 +184,12 @@ public final class Rulebook {
     allowFinerSums(found.finerSums());
     foundedMs = found.atMs();
     found.streams().forEach(stream -> streams.put(stream.name(), stream));
+    extras =
+        DeclaredTables.with(
+            extras,
+            found.rules().stream().filter(TableSchema::isText).map(Script::parseTable).toList());
     found.rules().stream()
+        .filter(text -> !TableSchema.isText(text))
         .flatMap(text -> parse(text).stream())
         .forEach(rule -> rules.putInForce(rules.enter(rule, Time.MIN_TIME)));
     // The same files of the same founding come back after the restore of a copy.
@@ -217,6 +224,21 @@ public final class Rulebook {
                 .isEmpty())
         && (!level().allows(FeatureLevel.V12)
             || CapturedWords.refusal(rules.held(), catalog.streams(), wanted).isEmpty());
+  }
+
+  public void declare(DeclareTable declare) {
+    TableSchema wanted = Script.parseTable(declare.getText());
+    CatalogExtras later = DeclaredTables.with(extras, List.of(wanted));
+    if (canTake(wanted) && !later.equals(extras)) {
+      extras = later;
+      publish(declare.getAtMs());
+    }
+  }
+
+  boolean canTake(TableSchema wanted) {
+    return isFounded()
+        && level().allows(FeatureLevel.V15)
+        && DeclaredTables.refusal(catalog, wanted).isEmpty();
   }
 
   /** Adds a backup's version to the history. */
@@ -370,10 +392,12 @@ public final class Rulebook {
     boolean onlyFiles = newest && catalog.changedMs() == -foundedMs;
     if (onlyFiles) {
       streams.clear();
+      extras = extras.toBuilder().clearTables().build();
     }
     setLevel(onlyFiles ? lost.level() : leastLevel(wasEmptied).max(lost.level()));
     allowFinerSums(extras.getFinerSums() || lost.extras().getFinerSums());
     lost.streams().forEach(stream -> streams.merge(stream.name(), stream, LatenessChange::merged));
+    extras = DeclaredTables.with(extras, lost.tables());
     CatalogMerge merge = new CatalogMerge(catalog, history.stamps(), lost, newest);
     boolean merges = newest || merge.bringsLaterChange();
     if (merges) {
@@ -421,13 +445,17 @@ public final class Rulebook {
   /** A rule was checked before it was proposed, but perhaps against streams that were then lost. */
   private Optional<Rule> parse(String text) {
     try {
-      Rule rule = Script.parseRule(text, List.copyOf(streams.values()));
+      Rule rule = Script.parseRule(text, List.copyOf(streams.values()), tables());
       // Its hidden columns keep their places from now on, unless the command publishes nothing.
       rule.stream().sources().forEach(stream -> streams.put(stream.name(), stream));
       return Optional.of(rule);
     } catch (RuleException unfit) {
       return Optional.empty();
     }
+  }
+
+  private List<TableSchema> tables() {
+    return extras.getTablesList().stream().map(Script::parseTable).toList();
   }
 
   private void publish(long atMs) {

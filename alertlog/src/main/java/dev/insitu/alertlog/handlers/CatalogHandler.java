@@ -62,7 +62,10 @@ public final class CatalogHandler implements StateHandler {
   @Override
   public void register(CommandRouter router) {
     ChangeGuard guard = new CatalogGuard(catalog);
-    router.guard(guard, CommandBody.KindCase.CHANGE_RULE);
+    router.guard(guard, CommandBody.KindCase.CHANGE_RULE, CommandBody.KindCase.DECLARE_TABLE);
+    router.on(
+        CommandBody.KindCase.DECLARE_TABLE,
+        (batch, body) -> change(batch, book -> book.declare(body.getDeclareTable())));
     router.guard(guard, Command.PutStream.class);
     router.on(Command.Found.class, this::found);
     router.on(Command.Recover.class, this::recover);

@@ -131,7 +131,7 @@ public final class Backtest {
     sites = allSites.stream().filter(spec.rule()::covers).toList();
     heard = sites;
     keptFromMs = spec.lost().wholeFromMs(spec.rule()::covers);
-    Variants variants = Variants.of(spec.rule(), spec.streams());
+    Variants variants = Variants.of(spec.rule());
     loosest = variants.loosest();
     BitSet read = spec.columns();
     variants.dials().forEach(dial -> dial.settings().forEach(it -> read.or(it.rule().columns())));

@@ -13,6 +13,8 @@ import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleNotes;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.time.Duration;
@@ -46,12 +48,18 @@ public record Explanation(
   private static final int ARCHIVED_EVENT_BYTES = 24;
   private static final int ARCHIVED_COLUMN_BYTES = 6;
 
+  // Measured for rows of phone numbers. See docs/tables.md.
+  private static final int ROW_BYTES = 7;
+  private static final int VALUE_BYTES = 5;
+
   public record Paragraph(String title, String text) {}
 
   /** Explains one of the rules that share a lane, in a cluster with these sites. */
   public static Explanation of(Rule rule, List<Rule> laneRules, Plan plan, Roster roster) {
     Lane lane =
-        new Lane(LaneSpec.of(0, plan, laneRules, FeatureLevel.NEWEST), rule.stream().sources());
+        new Lane(
+            LaneSpec.of(0, plan, laneRules, FeatureLevel.NEWEST),
+            new Script(rule.stream().sources(), laneRules).catalogStreams());
     LaneRule member = lane.members().get(laneRules.indexOf(rule));
     double scale = member.share(member.filterInUse());
     Explanation numbers =
@@ -104,6 +112,9 @@ public record Explanation(
               "Each site looks its events up in its own copy of %s, and sends only the answers. A change of a list sends no event and makes no new version of the rule."
                   .formatted(String.join(" and ", lane.lists()))));
     }
+    if (!parsed.tables().isEmpty()) {
+      text.add(new Paragraph("Tables", tables(parsed)));
+    }
     if (Selection.isNeededBy(parsed)) {
       text.add(new Paragraph("Disk", disk(parsed)));
     }
@@ -117,6 +128,18 @@ public record Explanation(
     RuleNotes.of(parsed).forEach(note -> text.add(new Paragraph("Note", note)));
     return new Explanation(
         rule, sites, filters, sharesWith, columnsSent, heaviestEvent, allowance, firstClaim, text);
+  }
+
+  private String tables(Rule parsed) {
+    return ("Every site gets the whole of %s, with all columns. A row takes its line about %d bytes, and %d more for each number or short text that differs from the rows around it."
+            + " So a million rows of two such values take %d MB to each site, and %,d MB to all %d. Later uploads send only the rows that differ.")
+        .formatted(
+            String.join(" and ", parsed.tables().stream().map(TableSchema::name).toList()),
+            ROW_BYTES,
+            VALUE_BYTES,
+            ROW_BYTES + 2 * VALUE_BYTES,
+            (long) sites * (ROW_BYTES + 2 * VALUE_BYTES),
+            sites);
   }
 
   private String filterInUse(String key, long withinMs) {

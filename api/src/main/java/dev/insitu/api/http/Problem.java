@@ -82,4 +82,8 @@ public final class Problem extends RuntimeException {
             });
     return new Reply.Whole(status, "application/problem+json", document, headers);
   }
+
+  public static Problem badLine(long line, String reason) {
+    return badRequest("line " + line + ": " + reason).with("line", line).with("reason", reason);
+  }
 }

@@ -15,7 +15,8 @@ public final class Api {
     return serve(
         settings,
         site,
-        Stream.concat(new EventRoutes(site).routes().stream(), SiteListRoutes.of(site).stream())
+        Stream.of(new EventRoutes(site).routes(), SiteListRoutes.of(site), SiteTableRoutes.of(site))
+            .flatMap(List::stream)
             .toList());
   }
 
@@ -30,6 +31,7 @@ public final class Api {
     routes.addAll(new BacktestRoutes(coordinator).routes());
     routes.add(StreamRoutes.forChanging(coordinator));
     routes.addAll(new ListRoutes(coordinator).routes());
+    routes.addAll(new TableRoutes(coordinator).routes());
     routes.addAll(new CaseRoutes(coordinator).routes());
     routes.addAll(new CaseEditRoutes(coordinator).routes());
     routes.addAll(new BackupRoutes(coordinator).routes());

@@ -10,6 +10,7 @@ import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -22,7 +23,7 @@ final class ListRoutes {
   static final int MOST_ENTRIES_A_PAGE = 10_000;
 
   private static final String SEEN = "Seen-Changed-At";
-  private static final long MOST_UPLOAD_BYTES = 1L << 30;
+  static final long MOST_UPLOAD_BYTES = 1L << 30;
 
   private final CoordinatorApi coordinator;
 
@@ -55,7 +56,11 @@ final class ListRoutes {
                 Reply.json(
                     json -> {
                       json.writeArrayFieldStart("lists");
+                      List<TableSchema> tables = coordinator.tableSchemas();
                       for (ListsApi.Status list : lists) {
+                        if (TableSchema.named(list.head().getName(), tables).isPresent()) {
+                          continue;
+                        }
                         json.writeStartObject();
                         write(json, list);
                         json.writeEndObject();
@@ -120,15 +125,15 @@ final class ListRoutes {
         .thenApply(ListRoutes::reply);
   }
 
-  private static String entryOf(Request request) {
+  static String entryOf(Request request) {
     return ListEditJson.checked(request.arguments().get(1));
   }
 
-  private static Reply reply(ListsApi.Status status) {
+  static Reply reply(ListsApi.Status status) {
     return Reply.json(json -> write(json, status));
   }
 
-  private static void write(JsonGenerator json, ListsApi.Status status) throws IOException {
+  static void write(JsonGenerator json, ListsApi.Status status) throws IOException {
     json.writeStringField("name", status.head().getName());
     write(json, status.head().getVersion());
     json.writeNumberField("size", status.head().getSize());
@@ -160,6 +165,14 @@ final class ListRoutes {
     }
   }
 
+  static long changedMs(Request upload) {
+    return Math.max(1, upload.time("changed_at", Long.MAX_VALUE));
+  }
+
+  static OptionalLong seenMs(Request upload) {
+    return upload.header(SEEN).stream().mapToLong(it -> Request.number(SEEN, it)).findAny();
+  }
+
   private final class Upload implements Route.FileHandler {
     @Override
     public long mostBytes() {
@@ -187,9 +200,9 @@ final class ListRoutes {
             .replace(
                 name,
                 body,
-                Math.max(1, request.time("changed_at", Long.MAX_VALUE)),
+                changedMs(request),
                 request.flag("empty"),
-                request.header(SEEN).stream().mapToLong(it -> Request.number(SEEN, it)).findAny(),
+                seenMs(request),
                 ChangeRequest.of(request))
             .thenApply(ListRoutes::reply);
       } else if (!request.header("If-None-Match").get().equals("*") || body.toFile().length() > 0) {

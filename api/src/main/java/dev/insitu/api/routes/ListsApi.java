@@ -1,11 +1,15 @@
 package dev.insitu.api.routes;
 
+import dev.insitu.api.http.Problem;
+import dev.insitu.ingest.file.FileForm;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
+import dev.insitu.rules.TableSchema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /**
  * What the HTTP API needs of a coordinator's lists. Each answer shows every change that was
@@ -60,4 +64,30 @@ public interface ListsApi {
 
   /** Creates an empty list, and leaves one that exists alone. */
   CompletableFuture<Status> create(String list, ChangeRequest request);
+
+  /** The same as {@link #replace}, for a table. The notes tell how its file was read. */
+  CompletableFuture<Status> replaceRows(
+      String table,
+      Path file,
+      FileForm form,
+      Consumer<String> notes,
+      long changedMs,
+      boolean mayEmpty,
+      OptionalLong seenMs,
+      ChangeRequest request);
+
+  /** Creates a table, or gives it further columns. Its rows are then a list of the same name. */
+  CompletableFuture<Status> declare(TableSchema table, ChangeRequest request);
+
+  CompletableFuture<TableSchema> table(String name);
+
+  static Problem noSuchTable(String name, List<TableSchema> tables) {
+    return Problem.notFound(
+        "there is no table named "
+            + name
+            + (tables.isEmpty()
+                ? ""
+                : ", only " + String.join(", ", tables.stream().map(TableSchema::name).toList()))
+            + "; 'insitu tables create' declares one");
+  }
 }

@@ -3,6 +3,7 @@ package dev.insitu.api.routes;
 import dev.insitu.api.http.Problem;
 import dev.insitu.host.config.Caller;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.util.List;
 import java.util.Optional;
@@ -32,6 +33,11 @@ public interface NodeApi {
 
   /** The cluster's streams as this node last heard of them; none until it has. */
   List<Schema> streams();
+
+  /** The same for its tables. */
+  default List<TableSchema> tableSchemas() {
+    return List.of();
+  }
 
   /** Whether it is a site's member at which rows may bring ids, and bad rows may be skipped. */
   default boolean takesRowIds() {

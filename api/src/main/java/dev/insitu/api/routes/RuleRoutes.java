@@ -248,23 +248,28 @@ final class RuleRoutes {
   }
 
   private static Rule parse(CoordinatorApi coordinator, byte[] text, boolean isRestored) {
-    Rule rule =
-        parse(
-            text,
-            statement -> {
-              Rule parsed =
-                  Script.parseRule(
-                      statement, StreamRoutes.known(coordinator), coordinator.listNames());
-              if (!isRestored) {
-                Script.checkWritten(statement);
-              }
-              return parsed;
-            });
-    List<String> functions = Script.functionsOfLevel15(rule);
+    return parse(
+        text,
+        statement -> {
+          // Below that level there is no table, and being told so would not help.
+          requireLevel(coordinator, Script.functionsOfLevel15(statement));
+          Rule parsed =
+              Script.parseWritten(
+                  statement,
+                  StreamRoutes.known(coordinator),
+                  coordinator.listNames(),
+                  coordinator.tableSchemas());
+          if (!isRestored) {
+            Script.checkWritten(statement);
+          }
+          return parsed;
+        });
+  }
+
+  private static void requireLevel(CoordinatorApi coordinator, List<String> functions) {
     if (!functions.isEmpty()) {
       coordinator.requireLevel(FeatureLevel.V15, "rules with " + String.join(" and ", functions));
     }
-    return rule;
   }
 
   /** Reads one statement, and answers a mistake with its place. */

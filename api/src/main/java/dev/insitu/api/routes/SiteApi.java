@@ -3,6 +3,7 @@ package dev.insitu.api.routes;
 import dev.insitu.api.http.Problem;
 import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.list.Change;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.log.Batch;
@@ -90,7 +91,7 @@ public interface SiteApi extends NodeApi {
   CompletableFuture<EventPage> read(String stream, long fromSeq, int limit);
 
   /** A list, and the versions that the site's events are tested against. */
-  record ListCopy(String name, List<SiteLists.Version> versions, List<String> entries) {}
+  record ListCopy(String name, List<SiteLists.Version> versions, List<Change> entries) {}
 
   /** Asks this member's copy, without a turn on its core. It fails if that copy may be behind. */
   default CompletableFuture<SiteLists.Found> findEntry(String list, String text, boolean prefix) {

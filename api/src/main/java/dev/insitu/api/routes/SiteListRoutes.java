@@ -6,6 +6,7 @@ import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.site.list.SiteLists;
 import java.io.IOException;
@@ -88,13 +89,13 @@ final class SiteListRoutes {
                     writeLatest(json, list);
                     writeVersions(json, list);
                     if (limit > 0) {
-                      writeEntries(json, list.entries(), limit);
+                      writeEntries(json, list.entries().stream().map(Change::text).toList(), limit);
                     }
                   });
             });
   }
 
-  private static void writeLatest(JsonGenerator json, SiteApi.ListCopy list) throws IOException {
+  static void writeLatest(JsonGenerator json, SiteApi.ListCopy list) throws IOException {
     json.writeStringField("name", list.name());
     write(
         json,
@@ -103,7 +104,7 @@ final class SiteListRoutes {
             : list.versions().get(list.versions().size() - 1));
   }
 
-  private static void writeVersions(JsonGenerator json, SiteApi.ListCopy list) throws IOException {
+  static void writeVersions(JsonGenerator json, SiteApi.ListCopy list) throws IOException {
     json.writeArrayFieldStart("versions");
     for (SiteLists.Version version : list.versions()) {
       json.writeStartObject();

@@ -10,6 +10,7 @@ import dev.insitu.api.http.Route;
 import dev.insitu.ingest.Json;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,11 @@ final class StreamRoutes {
                         json.writeEndObject();
                       }
                       json.writeEndArray();
+                      List<String> tables =
+                          node.tableSchemas().stream().map(TableSchema::text).toList();
+                      if (!tables.isEmpty()) {
+                        Json.writeNames(json, "tables", tables);
+                      }
                     }));
   }
 

@@ -419,6 +419,79 @@ paths:
           description: A page. Its events have only the columns that the rule reads.
           content: {application/json: {schema: {$ref: "#/components/schemas/Records"}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/tables:
+    get:
+      summary: All tables, without their rows
+      tags: [site, coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: The tables.
+          content: {application/json: {schema: {type: object, properties: {tables: {type: array, items: {$ref: "#/components/schemas/Table"}}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tables/{name}:
+    parameters: [{name: name, in: path, required: true, schema: {type: string}}]
+    get:
+      summary: One table, and with either parameter a page of its rows, in the order of their keys' UTF-8 bytes
+      tags: [site, coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: after, in: query, description: Only the rows after this key., schema: {type: string}}
+        - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Replace all rows of a table. With a CREATE TABLE as the body, create it or add columns.
+      tags: [coordinator]
+      security: [{token: [rules]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
+        - {name: Seen-Changed-At, in: header, description: "The table's changed_at before the first try, or 0 if it had none. All later edits stay on top of the file.", schema: {type: integer}}
+        - {name: empty, in: query, description: Lets a file without rows empty the table., schema: {type: boolean}}
+        - {name: changed_at, in: query, description: "Dates the change back, as a restore does. Epoch milliseconds.", schema: {type: integer}}
+        - {name: separator, in: query, description: "One character, or tab. By default it is as the first rows have it.", schema: {type: string}}
+        - {name: columns, in: query, description: "The names for a CSV without a header, with commas between.", schema: {type: string}}
+        - {name: rename, in: query, description: "FROM=TO for each column that the file names otherwise, with commas between.", schema: {type: string}}
+      requestBody: {description: "CSV with a header or JSON lines, of up to 1 GiB, which may be compressed with gzip.", content: {text/csv: {}, application/x-ndjson: {}, text/plain: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/tables/{name}/{key}:
+    parameters:
+      - {name: name, in: path, required: true, schema: {type: string}}
+      - {name: key, in: path, required: true, schema: {type: string}}
+    get:
+      summary: One row, or 404 if the table lacks it
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: The row, and the version that last put it.
+          content: {application/json: {schema: {type: object, required: [version, row], properties: {version: {type: integer}, changed_at: {type: integer}, row: {type: object}}}}}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      summary: Add or replace a row. A column that is left out gets its default.
+      tags: [coordinator]
+      security: [{token: [rules]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
+      requestBody: {description: "A JSON object, or a header and one line of CSV. The key may be left out.", content: {application/json: {schema: {type: object}}, text/csv: {}}}
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      summary: Remove a row, or get 404 if the table lacks it
+      tags: [coordinator]
+      security: [{token: [rules]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
+      responses:
+        "200": {$ref: "#/components/responses/Table"}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/lists:
     get:
       summary: All lists, without their entries
@@ -966,6 +1039,9 @@ components:
     List:
       description: The list as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}
+    Table:
+      description: The table as it now is.
+      content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}
     Stream:
       description: The stream as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
@@ -1160,6 +1236,14 @@ components:
             key: {type: string}
             result: {$ref: "#/components/schemas/ActionResult"}
             reason: {type: string}
+    Table:
+      allOf:
+        - $ref: "#/components/schemas/List"
+        - type: object
+          properties:
+            text: {type: string, description: Its CREATE TABLE. The answer to a change of rows lacks it.}
+            rows: {type: array, items: {type: object}}
+            notes: {type: array, items: {type: string}, description: What there is to know of how an upload was read.}
     Names: {type: array, items: {type: string}}
     Streams:
       type: object
@@ -1167,6 +1251,7 @@ components:
       properties:
         now: {type: integer, description: Cluster time. Only a coordinator gives it.}
         streams: {type: array, items: {$ref: "#/components/schemas/Stream"}}
+        tables: {type: array, items: {type: string}, description: "The CREATE TABLE of each table, if there are any."}
     Stream:
       type: object
       required: [name, version, text, columns]

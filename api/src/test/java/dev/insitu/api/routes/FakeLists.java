@@ -3,13 +3,16 @@ package dev.insitu.api.routes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.api.http.Problem;
+import dev.insitu.ingest.file.FileForm;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.rules.TableSchema;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 
 /** One list, whose answers have every field. */
 final class FakeLists implements ListsApi {
@@ -76,5 +79,28 @@ final class FakeLists implements ListsApi {
   @Override
   public CompletableFuture<Status> create(String list, ChangeRequest request) {
     return completedFuture(STATUS);
+  }
+
+  @Override
+  public CompletableFuture<Status> replaceRows(
+      String table,
+      Path file,
+      FileForm form,
+      Consumer<String> notes,
+      long changedMs,
+      boolean mayEmpty,
+      OptionalLong seenMs,
+      ChangeRequest request) {
+    throw ListsApi.noSuchTable(table, List.of());
+  }
+
+  @Override
+  public CompletableFuture<Status> declare(TableSchema table, ChangeRequest request) {
+    return create(table.name(), request);
+  }
+
+  @Override
+  public CompletableFuture<TableSchema> table(String name) {
+    throw ListsApi.noSuchTable(name, List.of());
   }
 }

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.api.http.HttpLimits;
 import dev.insitu.api.http.HttpServer;
+import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.site.list.SiteLists;
 import java.io.IOException;
@@ -25,7 +26,8 @@ class SiteListRoutesTest {
       SiteLists.Version version =
           new SiteLists.Version(ListVersion.newBuilder().setNumber(number).build(), 0);
       return completedFuture(
-          List.of(new ListCopy("barred", List.of(version), List.of("e" + number))));
+          List.of(
+              new ListCopy("barred", List.of(version), List.of(Change.of("e" + number, true)))));
     }
   }
 

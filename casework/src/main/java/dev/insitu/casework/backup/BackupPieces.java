@@ -89,6 +89,7 @@ public final class BackupPieces {
                 .setBuild(build)
                 .setTakenMs(takenMs)
                 .addAllStreams(rules.catalog().streams().stream().map(Schema::storedText).toList())
+                .addAllTables(rules.catalog().extras().getTablesList())
                 .setAlerts(extentOf(records))
                 .setShadows(extentOf(records.of(true)))
                 .setNextCase(cases.nextId()));

@@ -1,6 +1,7 @@
 package dev.insitu.cli.backup;
 
 import static dev.insitu.protocol.list.ListVersions.editedMs;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.api.backup.BackupReader;
@@ -8,15 +9,18 @@ import dev.insitu.casework.backup.ListDigest;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
 import dev.insitu.host.Folders;
+import dev.insitu.ingest.Json;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
+import dev.insitu.protocol.list.TableRows;
 import dev.insitu.protocol.proto.BackupPiece;
 import dev.insitu.protocol.proto.ListComparison;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.RestoreStep;
 import dev.insitu.protocol.proto.SavedList;
-import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.TableSchema;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -25,20 +29,26 @@ import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashSet;
+import java.util.Optional;
 import java.util.Set;
 
 /**
- * Puts one list back as an ordinary upload, and then gives its entries their reasons and expiries.
- * Both wait in temporary files meanwhile.
+ * Puts one list or table back as an ordinary upload, and then gives its entries their reasons and
+ * expiries. Both wait in temporary files meanwhile.
  */
-record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
+record ListRestore(
+    RestoreSteps steps, Optional<TableSchema> table, Path entries, Path annotations) {
   /** Reads on to the list's last piece, and says in a word what has become of it. */
   static String run(RestoreSteps steps, SavedList first, BackupReader reader, boolean overwrite)
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("insitu-list");
     try {
       ListRestore restore =
-          new ListRestore(steps, folder.resolve("entries"), folder.resolve("annotations"));
+          new ListRestore(
+              steps,
+              TableSchema.find(first.getName(), steps.head().getTablesList()),
+              folder.resolve("entries"),
+              folder.resolve("annotations"));
       long nowMs =
           steps
               .coordinators()
@@ -78,10 +88,10 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
         }
         for (ChangeReader changes = new ChangeReader(part.getChanges().toByteArray());
             changes.advance(); ) {
-          String entry = changes.change().text();
-          if (!expired.contains(entry)) {
-            lines.append(ListFile.format(entry)).append('\n');
-            list.setSize(list.getSize() + 1).setDigest(list.getDigest() + KeyedHash.shared(entry));
+          Change entry = changes.change();
+          if (!expired.contains(entry.text())) {
+            lines.append(lineOf(entry)).append('\n');
+            list.setSize(list.getSize() + 1).setDigest(list.getDigest() + entry.digest());
           }
         }
         if (part.getLast()) {
@@ -89,6 +99,16 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
         }
       }
     }
+  }
+
+  private String lineOf(Change entry) {
+    return table
+        .map(
+            it ->
+                new String(
+                    Json.object(json -> Json.writeRow(json, it, TableRows.valuesOf(entry, it))),
+                    UTF_8))
+        .orElseGet(() -> ListFile.format(entry.text()));
   }
 
   /** Sites tell of their lists a moment after the coordinators have started. */
@@ -121,7 +141,8 @@ record ListRestore(RestoreSteps steps, Path entries, Path annotations) {
       return "kept";
     }
     Query query = list.getSize() == 0 ? Query.NONE.with("empty", true) : Query.NONE;
-    String path = "/v1/lists/" + Nodes.segment(list.getName());
+    String path =
+        (table.isPresent() ? "/v1/tables/" : "/v1/lists/") + Nodes.segment(list.getName());
     JsonNode put;
     if (standing.equals("older")) {
       // Under its old date, it is no change that a newer backup would have to keep. It counts as

@@ -13,11 +13,14 @@ import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.RuleRestore;
 import dev.insitu.cli.rules.StreamsCommand;
+import dev.insitu.cli.rules.TablesCommand;
 import dev.insitu.protocol.proto.BackupPiece;
 import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Lateness;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -56,6 +59,7 @@ public final class RestoreCommand implements Callable<Integer> {
     Contents contents = Contents.of(file);
     RestoreSteps steps = new RestoreSteps(coordinators, contents.head(), contents.split());
     List<Schema> lacking = lackingStreams(steps);
+    List<TableSchema> lackingTables = lackingTables(steps);
     ObjectNode report = Output.JSON.createObjectNode();
     RuleRestore rules = new RuleRestore(coordinators, output, overwrite, report.putObject("rules"));
     try (BackupReader reader = new BackupReader(file);
@@ -64,6 +68,9 @@ public final class RestoreCommand implements Callable<Integer> {
       steps.send(piece);
       for (Schema stream : lacking) {
         coordinators.change("PUT", "/v1/streams/" + Nodes.segment(stream.name()), stream.text());
+      }
+      for (TableSchema table : lackingTables) {
+        TablesCommand.declare(coordinators, table);
       }
       for (piece = reader.next(); piece.hasRule(); piece = reader.next()) {
         if (!restore(steps, piece, report).has("abandoned")) {
@@ -121,6 +128,26 @@ public final class RestoreCommand implements Callable<Integer> {
       }
       progress.reach(reader.position() >> 20);
     }
+  }
+
+  /** The same as {@link #lackingStreams}, for the tables. */
+  private static List<TableSchema> lackingTables(RestoreSteps steps)
+      throws IOException, InterruptedException {
+    List<TableSchema> present = TablesCommand.fetch(steps.coordinators());
+    List<TableSchema> lacking = new ArrayList<>();
+    for (String text : steps.head().getTablesList()) {
+      TableSchema saved = Script.parseTable(text);
+      TableSchema both = TableSchema.named(saved.name(), present).orElse(saved).widened(saved);
+      Optional<String> refusal = saved.refusal(both);
+      if (refusal.isPresent()) {
+        throw new IllegalArgumentException(
+            "the backup's table %s does not fit the cluster's, so nothing was restored: %s"
+                .formatted(saved.name(), refusal.get()));
+      } else if (!present.contains(both)) {
+        lacking.add(both);
+      }
+    }
+    return lacking;
   }
 
   /** The streams to put. It refuses a cluster whose own can't be reconciled with them. */

@@ -266,7 +266,7 @@ public final class RecoveryCommand implements Callable<Integer> {
       changes.addAll(PlannedChange.routine(script, editEvery * 1000, seconds * 1000));
     }
     for (Map.Entry<Long, Path> put : puts.entrySet()) {
-      for (Rule rule : RulesText.read(put.getValue()).rulesFor(script.streams())) {
+      for (Rule rule : RulesText.read(put.getValue()).rulesFor(script.streams(), script.tables())) {
         changes.add(PlannedChange.put(put.getKey() * 1000, rule));
       }
     }

@@ -54,7 +54,11 @@ final class BacktestCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
     List<Rule> rules =
-        RulesCommand.chosen(StreamsCommand.fetch(coordinators), RulesText.read(file), name);
+        RulesCommand.chosen(
+            StreamsCommand.fetch(coordinators),
+            TablesCommand.fetch(coordinators),
+            RulesText.read(file),
+            name);
     int shown = mostAlerts != null ? mostAlerts : output.isJson() ? Integer.MAX_VALUE : 20;
     boolean allHaveResults = true;
     for (Rule rule : rules) {

@@ -14,6 +14,7 @@ import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -103,13 +104,14 @@ public final class ExplainCommand implements Callable<Integer> {
     }
     Nodes coordinators = target.coordinators();
     List<Schema> streams = StreamsCommand.fetch(coordinators);
+    List<TableSchema> tables = TablesCommand.fetch(coordinators);
     return new Script(
         streams,
         coordinators
             .get("/v1/rules")
             .get("rules")
             .valueStream()
-            .map(rule -> Script.parseRule(rule.get("text").asText(), streams))
+            .map(rule -> Script.parseRule(rule.get("text").asText(), streams, tables))
             .toList());
   }
 

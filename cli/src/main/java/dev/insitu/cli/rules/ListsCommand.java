@@ -172,7 +172,8 @@ public final class ListsCommand {
     Nodes nodes = target.nodesOf(site);
     if (name == null) {
       JsonNode answer = nodes.get(PATH);
-      output.result(answer, () -> printLists(output, answer.get("lists").valueStream().toList()));
+      output.result(
+          answer, () -> printLists(output, "LIST", answer.get("lists").valueStream().toList()));
     } else if (entry != null) {
       JsonNode answer =
           nodes.get(pathOf(name) + "/" + Nodes.segment(entry) + (prefix ? "?prefix=true" : ""));
@@ -232,7 +233,7 @@ public final class ListsCommand {
     return PATH + "/" + Nodes.segment(name);
   }
 
-  private static void printChange(Output output, JsonNode list) {
+  static void printChange(Output output, JsonNode list) {
     long size = list.get("size").asLong();
     output.result(
         list,
@@ -262,7 +263,7 @@ public final class ListsCommand {
   }
 
   private static void printList(Output output, JsonNode list) {
-    printLists(output, List.of(list));
+    printLists(output, "LIST", List.of(list));
     if (list.has("holding_lost_changes")) {
       output.note(
           "warning: the coordinators have lost changes that these sites still use: "
@@ -278,13 +279,13 @@ public final class ListsCommand {
   }
 
   /** A site tells from which event on it uses the version, and a coordinator the rest. */
-  private static void printLists(Output output, List<JsonNode> lists) {
+  static void printLists(Output output, String kind, List<JsonNode> lists) {
     boolean ofSite = lists.stream().anyMatch(list -> list.has("seq"));
     List<List<String>> rows = new ArrayList<>();
     rows.add(
         ofSite
-            ? List.of("LIST", "VERSION", "CHANGED", "FROM SEQ")
-            : List.of("LIST", "VERSION", "CHANGED", "ENTRIES", "RULES", "SITES THAT LACK IT"));
+            ? List.of(kind, "VERSION", "CHANGED", "FROM SEQ")
+            : List.of(kind, "VERSION", "CHANGED", "ENTRIES", "RULES", "SITES THAT LACK IT"));
     for (JsonNode list : lists) {
       List<String> row =
           new ArrayList<>(

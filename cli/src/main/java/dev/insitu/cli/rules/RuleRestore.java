@@ -11,6 +11,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
+import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -75,11 +76,12 @@ public final class RuleRestore {
       throws IOException, InterruptedException {
     List<SavedRule> restored = new ArrayList<>();
     List<Schema> streams = StreamsCommand.fetch(coordinators);
+    List<TableSchema> tables = TablesCommand.fetch(coordinators);
     RulesUpdate rules = new RulesUpdate(coordinators, output, Query.NONE);
     RulesUpdate shadows = new RulesUpdate(coordinators, output, Query.NONE.with("shadow", true));
     for (SavedRule saved : versions) {
       String name = saved.getName();
-      Rule rule = Script.parseRule(Shadow.plainText(saved.getText()), streams);
+      Rule rule = Script.parseRule(Shadow.plainText(saved.getText()), streams, tables);
       RulesUpdate update = Shadow.isShadow(name) ? shadows : rules;
       if (overwrite) {
         putAsAUser(name, rule, update);
@@ -124,7 +126,7 @@ public final class RuleRestore {
   private OptionalInt put(String name, Rule rule, RulesUpdate update, String... headers)
       throws IOException, InterruptedException {
     try {
-      for (String list : rule.namedLists()) {
+      for (String list : new Script(List.of(), List.of(rule)).lists()) {
         ListsCommand.create(coordinators, list);
       }
       JsonNode put = update.put(List.of(rule), headers).get(0);

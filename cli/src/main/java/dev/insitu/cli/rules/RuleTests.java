@@ -1,11 +1,16 @@
 package dev.insitu.cli.rules;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.cli.ListFiles;
 import dev.insitu.cli.RulesFile;
 import dev.insitu.cli.TimeUnitOption;
 import dev.insitu.host.config.ConfigException;
 import dev.insitu.ingest.RowReader;
 import dev.insitu.ingest.TimeColumn;
 import dev.insitu.ingest.file.EventFile;
+import dev.insitu.ingest.file.Lines;
+import dev.insitu.ingest.file.TraceException;
 import dev.insitu.reference.Lists;
 import dev.insitu.reference.Match;
 import dev.insitu.reference.Reference;
@@ -15,6 +20,8 @@ import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Path;
@@ -33,7 +40,7 @@ import org.jspecify.annotations.Nullable;
 /** A file of tests for rules. Each is some events, and all the alerts that they are due. */
 final class RuleTests {
   private static final String SHAPE =
-      "a file has rules, lists and tests; a test has name, rule, lists, events and alerts; an alert has key, end and probability";
+      "a file has rules, lists, tables and tests; a test has name, rule, lists, tables, events and alerts; an alert has key, end and probability";
 
   /** Expected probabilities are written by hand, to three places. */
   private static final double TOLERANCE = 0.0005;
@@ -70,12 +77,12 @@ final class RuleTests {
       throws IOException {
     List<Outcome> outcomes = new ArrayList<>();
     for (YamlNode suite : YamlNode.documents(file, SHAPE)) {
-      suite.allowOnly("rules", "lists", "tests");
+      suite.allowOnly("rules", "lists", "tables", "tests");
       Script script = RulesFile.parse(file.resolveSibling(suite.get("rules").text()));
-      Lists shared = listsOf(suite, script, Lists.NONE);
+      Lists shared = listsOf(suite, script, Lists.NONE, notes);
       for (YamlNode test : suite.get("tests").items()) {
-        test.allowOnly("name", "rule", "lists", "events", "alerts");
-        Lists lists = listsOf(test, script, shared);
+        test.allowOnly("name", "rule", "lists", "tables", "events", "alerts");
+        Lists lists = listsOf(test, script, shared, notes);
         String name = test.find("name").map(YamlNode::text).orElse("test " + (outcomes.size() + 1));
         String ruleName = test.get("rule").text();
         YamlNode given = test.get("events");
@@ -126,8 +133,11 @@ final class RuleTests {
     return tables;
   }
 
-  /** The lists that a file or a test gives take the place of those with the same names. */
-  private static Lists listsOf(YamlNode owner, Script script, Lists inherited) {
+  /**
+   * The lists and tables that a file or a test gives take the place of those with the same names.
+   */
+  private static Lists listsOf(
+      YamlNode owner, Script script, Lists inherited, Consumer<String> notes) throws IOException {
     Map<String, Set<String>> lists = new HashMap<>(inherited.entries());
     owner
         .find("lists")
@@ -141,7 +151,22 @@ final class RuleTests {
               lists.put(
                   name, entries.items().stream().map(RuleTests::entry).collect(Collectors.toSet()));
             });
-    return new Lists(lists);
+    Map<String, Lists.Rows> tables = new HashMap<>(inherited.tables());
+    for (Map.Entry<String, YamlNode> given :
+        owner.find("tables").map(YamlNode::entries).orElse(Map.of()).entrySet()) {
+      String name = given.getKey();
+      YamlNode csv = given.getValue();
+      TableSchema table =
+          TableSchema.named(name, script.tables())
+              .orElseThrow(() -> csv.mistake("the rules declare no table named " + name));
+      try {
+        Lines lines = Lines.open(name, new ByteArrayInputStream(csv.text().getBytes(UTF_8)));
+        tables.put(name, ListFiles.rowsOf(lines, table, notes));
+      } catch (TraceException bad) {
+        throw csv.mistake(String.valueOf(bad.getMessage()));
+      }
+    }
+    return new Lists(lists, tables);
   }
 
   private static String entry(YamlNode given) {

@@ -16,6 +16,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Shadow;
+import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -69,7 +70,8 @@ public final class RulesCommand {
     Nodes coordinators = target.coordinators();
     List<Schema> streams = StreamsCommand.fetch(coordinators);
     RulesText source = RulesText.read(file);
-    List<Rule> rules = chosen(streams, source, name);
+    List<TableSchema> tables = TablesCommand.fetch(coordinators);
+    List<Rule> rules = chosen(streams, tables, source, name);
     requireRoom(rules, file);
     RulesUpdate update = new RulesUpdate(coordinators, output, shadow.query());
     Map<String, String> tags = new HashMap<>();
@@ -84,6 +86,7 @@ public final class RulesCommand {
       }
     }
     if (source.declaresStreams()) {
+      TablesCommand.declareFor(coordinators, tables, source.script().with(rules));
       for (String list : new Script(streams, rules).lists()) {
         ListsCommand.create(coordinators, list);
       }
@@ -105,9 +108,10 @@ public final class RulesCommand {
   }
 
   /** The file's rule of this name, or else all of them. */
-  static List<Rule> chosen(List<Schema> streams, RulesText source, @Nullable String name) {
+  static List<Rule> chosen(
+      List<Schema> streams, List<TableSchema> tables, RulesText source, @Nullable String name) {
     Path file = source.file();
-    List<Rule> all = source.rulesFor(streams);
+    List<Rule> all = source.rulesFor(streams, tables);
     if (all.isEmpty()) {
       throw new IllegalArgumentException(file + " holds no rule");
     }
@@ -203,10 +207,11 @@ public final class RulesCommand {
     if (target.isGiven()) {
       List<Schema> streams = StreamsCommand.fetch(target.coordinators());
       RulesText source = RulesText.read(file);
-      rules = source.rulesFor(streams);
+      List<TableSchema> tables = TablesCommand.fetch(target.coordinators());
+      rules = source.rulesFor(streams, tables);
       requireStreams(streams, rules, file);
       if (!source.declaresStreams() && !rules.get(0).namedLists().isEmpty()) {
-        source.requireLists(streams, ListsCommand.names(target.coordinators()));
+        source.requireLists(streams, ListsCommand.names(target.coordinators()), tables);
       }
     } else {
       rules = RulesFile.parse(file).rules();

@@ -17,14 +17,19 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "streams", description = "Lists and changes the streams of a running cluster.")
 public final class StreamsCommand {
-  private static final String PATH = "/v1/streams";
+  static final String PATH = "/v1/streams";
 
-  @Command(description = "Prints the CREATE STREAM statement of each of a cluster's streams.")
+  @Command(
+      description =
+          "Prints the CREATE STREAM statement of each of a cluster's streams, and the CREATE TABLE of each table.")
   void list(@Mixin Target target, @Mixin Output output) throws IOException, InterruptedException {
     JsonNode answer = target.coordinators().get(PATH);
     output.result(
         answer,
-        () -> answer.get("streams").forEach(stream -> output.line(stream.get("text").asText())));
+        () -> {
+          answer.get("streams").forEach(stream -> output.line(stream.get("text").asText()));
+          answer.path("tables").forEach(table -> output.line(table.asText()));
+        });
   }
 
   @Command(

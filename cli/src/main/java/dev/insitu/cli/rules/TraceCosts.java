@@ -90,12 +90,7 @@ final class TraceCosts {
   private Usage play(List<Rule> book, int threads, Consumer<String> notes) {
     Replay.Settings settings = Replay.Settings.of(plan).on(threads);
     Replay replay =
-        new Replay(
-                new Script(script.streams(), book, script.lists()),
-                script.streams().get(0),
-                sites,
-                settings,
-                record -> {})
+        new Replay(script.with(book), script.streams().get(0), sites, settings, record -> {})
             .fill(lists);
     try (Trace trace = Trace.open(parts, FileForm.of(timeUnit.newColumn()), notes)) {
       Usage usage =

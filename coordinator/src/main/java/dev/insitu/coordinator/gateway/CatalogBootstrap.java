@@ -15,7 +15,6 @@ import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Lateness;
-import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import java.util.HashMap;
 import java.util.List;
@@ -98,7 +97,7 @@ public final class CatalogBootstrap {
       return;
     }
     List<String> voters = topology.voters();
-    List<String> rules = file.rules().stream().map(Rule::text).toList();
+    List<String> rules = file.foundingTexts();
     Command.Found own =
         new Command.Found(node, voters.size() / 2 + 1, plan, file.streams(), rules, nowMs);
     if (voters.contains(node) && !alertLog.ruleSet().votes().has(own)) {

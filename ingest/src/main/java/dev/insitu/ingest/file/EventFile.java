@@ -72,7 +72,8 @@ public final class EventFile implements Closeable {
     this.notes = notes;
     this.values = new RowReader(stream);
     this.doubts = columns.stream().map(column -> new TextDoubts()).toList();
-    List<String> expected = new ArrayList<>(List.of("site"));
+    boolean hasEvents = !form.timeColumns().isEmpty();
+    List<String> expected = new ArrayList<>(hasEvents ? List.of("site") : List.of());
     columns.forEach(column -> expected.add(column.name()));
     expected.addAll(others);
     expected.addAll(form.timeColumns().stream().filter(it -> !expected.contains(it)).toList());
@@ -154,7 +155,9 @@ public final class EventFile implements Closeable {
     }
     List<String> named = leftOut.stream().filter(name -> !name.isEmpty()).toList();
     if (!named.isEmpty()) {
-      notes.accept("left out, as the stream has no such columns: " + String.join(", ", named));
+      notes.accept(
+          "left out, as the %s has no such columns: %s"
+              .formatted(form.holder(), String.join(", ", named)));
     }
   }
 
@@ -166,7 +169,7 @@ public final class EventFile implements Closeable {
   public void require(String column) {
     if (!has(column)) {
       String option =
-          column.equals("site")
+          column.equals("site") && stream.indexOf(column) < 0
               ? "--site"
               : form.timeColumns().contains(column) ? "--time-column" : "--rename";
       throw badHeader(
@@ -186,7 +189,7 @@ public final class EventFile implements Closeable {
   public boolean advance() {
     edit = cell -> cell;
     boolean found = table.advance();
-    if (found && !hasReadRow && timeFields[0] < 0) {
+    if (found && !hasReadRow && timeFields.length > 0 && timeFields[0] < 0) {
       refuseTimesUnderAnotherName();
     }
     hasReadRow = true;
@@ -352,6 +355,11 @@ public final class EventFile implements Closeable {
 
   public Event eventAt(long timeMs) {
     return new Event(timeMs, site(), valuesOf(cells()));
+  }
+
+  /** The row's values alone, in the order of the columns. */
+  List<Value> values() {
+    return valuesOf(cells());
   }
 
   private @Nullable String[] cells() {

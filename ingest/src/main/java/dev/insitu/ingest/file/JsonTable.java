@@ -143,7 +143,9 @@ final class JsonTable implements Table {
     }
     if (isNew) {
       noted.add(name);
-      notes.accept("left out, as the stream has no such column: " + BadValue.quote(name));
+      notes.accept(
+          "left out, as the %s has no such column: %s"
+              .formatted(form.holder(), BadValue.quote(name)));
     }
   }
 

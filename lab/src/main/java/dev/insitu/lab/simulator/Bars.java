@@ -35,6 +35,7 @@ final class Bars {
   Script withActions(Script plain) {
     StringBuilder text = new StringBuilder();
     plain.streams().forEach(stream -> text.append(stream.text()));
+    plain.tables().forEach(table -> text.append(table.text()));
     Stream.concat(plain.lists().stream(), Stream.of(LIST))
         .forEach(list -> text.append("CREATE LIST ").append(list).append(';'));
     for (Rule rule : plain.rules()) {

@@ -93,7 +93,7 @@ final class CommittedRules {
             noteLateness(new Command.PutStream(stream, atMs), replayed.catalog());
           }
         } else if (command instanceof Command.PutRule put) {
-          Rule rule = Script.parseRule(put.text(), streams);
+          Rule rule = Script.parseRule(put.text(), streams, world.script.tables());
           int byTime = (int) (put.atMs() / MS_PER_VERSION);
           put(rule, put.atMs(), replayed.ruleSet().lastVersion(rule.name()) == byTime ? byTime : 1);
         } else {

@@ -4,9 +4,12 @@ import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.RandomListRules;
+import dev.insitu.lab.traffic.RandomTableRules;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.list.TableRows;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
@@ -14,7 +17,9 @@ import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
+import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Value;
 import dev.insitu.site.Site;
 import dev.insitu.site.list.SiteLists;
@@ -33,12 +38,15 @@ import java.util.SplittableRandom;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * An operator who edits and replaces the lists of an {@link Ordeal} amid its faults. The checker
- * must see each event with the answers of the versions that its site names for it. Their columns
- * are known only at the end, so it is told of nothing before.
+ * An operator who edits and replaces the lists and tables of an {@link Ordeal} amid its faults. The
+ * checker must see each event with the answers of the versions that its site names for it. Their
+ * columns are known only at the end, so it is told of nothing before.
  */
 final class ListChanges {
   private static final List<String> TEXTS =
@@ -56,6 +64,8 @@ final class ListChanges {
   private final Consumer<String> diary;
   private final List<String> names;
   private final Map<Version, Set<String>> contents = new HashMap<>();
+  private final Map<Version, Lists.Rows> tables = new HashMap<>();
+  private final List<String> wronglyShown = new ArrayList<>();
   private final Map<Version, List<ListEntry>> expiring = new HashMap<>();
   private final Map<Place, Lists> listsOfEvents = new HashMap<>();
   private final List<Runnable> untold = new ArrayList<>();
@@ -67,11 +77,19 @@ final class ListChanges {
     this.world = world;
     this.random = random;
     this.diary = diary;
-    this.names = world.script.lists().stream().filter(list -> !list.equals(Bars.LIST)).toList();
+    this.names =
+        Stream.concat(
+                world.script.lists().stream().filter(list -> !list.equals(Bars.LIST)),
+                world.script.tables().stream().map(TableSchema::name))
+            .toList();
     this.streams = world.script.streams();
     if (!names.isEmpty()) {
       world.onEntryApplied = this::noteVersions;
-      ListUploads.fill(world, RandomListRules.LISTS);
+      ListUploads.fill(
+          world,
+          world.script.tables().isEmpty()
+              ? new Lists(RandomListRules.LISTS)
+              : RandomTableRules.CONTENTS);
     }
   }
 
@@ -91,6 +109,18 @@ final class ListChanges {
       replace(machine, list);
       return;
     }
+    TableSchema table = tableNamed(list);
+    if (table != null) {
+      List<String> keys = RandomTableRules.keysOf(table);
+      String key = keys.get(random.nextInt(keys.size()));
+      List<Value> row = RandomTableRules.row(table, key, random);
+      Change change = random.nextInt(4) == 0 ? Change.of(key, false) : TableRows.of(table, row);
+      diary.accept("the operator edits " + list + ": " + (change.present() ? row : "no " + key));
+      var unused =
+          append(
+              machine, List.of(ListCommands.edit(list, change.toEdit().build(), machine.nowMs())));
+      return;
+    }
     ListEntry.Builder entry =
         ListEntry.newBuilder()
             .setText(TEXTS.get(random.nextInt(TEXTS.size())))
@@ -102,12 +132,26 @@ final class ListChanges {
     var unused = append(machine, List.of(ListCommands.edit(list, entry.build(), machine.nowMs())));
   }
 
+  private @Nullable TableSchema tableNamed(String list) {
+    return TableSchema.named(list, world.script.tables()).orElse(null);
+  }
+
   /** Entries that no event has make some uploads take many pieces. */
-  private void replace(CoordinatorMachine machine, String list) {
+  private List<Change> drawContents(String list) {
+    TableSchema table = tableNamed(list);
+    if (table != null) {
+      return ListUploads.sorted(
+          RandomTableRules.rows(table, random.nextBoolean() ? 0 : random.nextInt(5_000), random));
+    }
     Set<String> entries = new TreeSet<>();
     TEXTS.stream().filter(text -> random.nextInt(3) == 0).forEach(entries::add);
     IntStream.range(0, random.nextBoolean() ? 0 : random.nextInt(20_000))
         .forEach(i -> entries.add("filler " + Integer.toHexString(i * 0x9E3779B9)));
+    return ListUploads.sorted(entries);
+  }
+
+  private void replace(CoordinatorMachine machine, String list) {
+    List<Change> entries = drawContents(list);
     long upload = 2 * random.nextLong(2, 1L << 60);
     boolean withDifference = random.nextInt(4) > 0;
     diary.accept("the operator puts " + entries.size() + " entries into " + list);
@@ -128,7 +172,7 @@ final class ListChanges {
                                         list,
                                         upload,
                                         entries,
-                                        withDifference ? entriesOf(machine, list) : null,
+                                        withDifference ? changesOf(machine, list).iterator() : null,
                                         machine.nowMs()));
                           }
                         }));
@@ -145,6 +189,10 @@ final class ListChanges {
       }
       Version version = new Version(head.getName(), head.getVersion());
       contents.computeIfAbsent(version, unseen -> entriesOf(machine, head.getName()));
+      TableSchema table = tableNamed(head.getName());
+      if (table != null) {
+        tables.computeIfAbsent(version, unseen -> rowsOf(table, changesOf(machine, table.name())));
+      }
       expiring.computeIfAbsent(
           version,
           unseen ->
@@ -155,17 +203,28 @@ final class ListChanges {
   }
 
   private static Set<String> entriesOf(CoordinatorMachine machine, String list) {
+    return changesOf(machine, list).stream().map(Change::text).collect(Collectors.toSet());
+  }
+
+  private static List<Change> changesOf(CoordinatorMachine machine, String list) {
     ListRows rows = machine.coordinator().alertLog().lists().rows(list);
-    Set<String> entries = new HashSet<>();
-    rows.entriesAfter(rows.head(), new byte[0])
-        .forEachRemaining(entry -> entries.add(entry.text()));
+    List<Change> entries = new ArrayList<>();
+    rows.entriesAfter(rows.head(), new byte[0]).forEachRemaining(entries::add);
     return entries;
+  }
+
+  private static Lists.Rows rowsOf(TableSchema table, List<Change> rows) {
+    return new Lists.Rows(
+        table,
+        rows.stream()
+            .collect(Collectors.toMap(Change::text, row -> TableRows.valuesOf(row, table))));
   }
 
   /** Asks the site which versions it has tested these events against. */
   void onSaved(String site, Receipt.Saved receipt) {
     Site member = mostAdvanced(site);
     Map<String, Set<String>> used = new HashMap<>();
+    Map<String, Lists.Rows> usedTables = new HashMap<>();
     for (String list : names) {
       SiteLists.Version named =
           member.lists().versions(list).stream()
@@ -183,9 +242,13 @@ final class ListChanges {
         }
       }
       used.put(list, entries);
+      if (tables.containsKey(version)) {
+        usedTables.put(list, tables.get(version));
+      }
     }
     for (int i = 0; !names.isEmpty() && i < receipt.count(); i++) {
-      listsOfEvents.putIfAbsent(new Place(site, receipt.firstSeq() + i), new Lists(used));
+      listsOfEvents.putIfAbsent(
+          new Place(site, receipt.firstSeq() + i), new Lists(used, usedTables));
     }
   }
 
@@ -216,9 +279,10 @@ final class ListChanges {
     CoordinatorMachine coordinator = world.coordinators.get(0);
     streams = coordinator.coordinator().alertLog().catalog().streams();
     untold.forEach(Runnable::run);
+    wronglyShown.forEach(history::breached);
     for (String list : names) {
       ListHandler logged = coordinator.coordinator().alertLog().lists();
-      Set<String> entries = entriesOf(coordinator, list);
+      List<Long> entries = changesOf(coordinator, list).stream().map(Change::digest).toList();
       if (logged.head(list).getSize() != entries.size()) {
         history.breached("the size of " + list + " is wrong");
       }
@@ -232,8 +296,9 @@ final class ListChanges {
                     .anyMatch(
                         member ->
                             !entries.equals(
-                                Set.copyOf(
-                                    member.site().lists().entries(list, "", Integer.MAX_VALUE))))) {
+                                member.site().lists().rows(list, "", Integer.MAX_VALUE).stream()
+                                    .map(Change::digest)
+                                    .toList()))) {
               history.breached(site + " lacks the latest version of " + list);
             }
           });
@@ -267,6 +332,23 @@ final class ListChanges {
           isArchived(stream, own)
               ? widened(stream, own)
               : answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
+      for (int i = 0; i < own.values().size(); i++) {
+        ListTest test = stream.columns().get(i).test();
+        if (test != null
+            && test.table() != null
+            && !(own.value(i) instanceof Value.Absent)
+            && !own.value(i).equals(whole.value(i))) {
+          wronglyShown.add(
+              "%s shows %s, and not %s, for %s of %s/%d"
+                  .formatted(
+                      alert.rule(),
+                      own.value(i),
+                      whole.value(i),
+                      stream.columns().get(i).name(),
+                      own.site(),
+                      shown.seq()));
+        }
+      }
       exhibits.add(new Command.Exhibit(shown.seq(), rows.rowOf(stream.name(), whole)));
     }
     return alert.withEvidence(exhibits);

@@ -7,8 +7,10 @@ import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.list.TableRows;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.reference.Lists;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -23,15 +25,22 @@ public final class ListUploads {
 
   /** Fills lists as soon as the cluster is founded. */
   public static void fill(World world, Map<String, Set<String>> lists) {
+    fill(world, new Lists(lists));
+  }
+
+  /** The same with tables. */
+  public static void fill(World world, Lists lists) {
     world.timeline.after(
         100,
         () -> {
           CoordinatorMachine first = world.coordinators.get(0);
           if (first.isReady()) {
-            new TreeMap<>(lists)
-                .forEach(
-                    (list, entries) ->
-                        world.alertLog.append(first, entry(list, 2, entries, first.nowMs())));
+            Map<String, List<Change>> all = new TreeMap<>();
+            lists.entries().forEach((list, entries) -> all.put(list, sorted(entries)));
+            lists.tables().forEach((table, rows) -> all.put(table, sorted(rows)));
+            all.forEach(
+                (list, sorted) ->
+                    world.alertLog.append(first, entry(list, 2, sorted, first.nowMs())));
           } else {
             fill(world, lists);
           }
@@ -40,21 +49,28 @@ public final class ListUploads {
 
   /** One entry of the log that uploads a whole list. The upload's id must be even. */
   public static byte[] entry(String list, long upload, Set<String> entries, long nowMs) {
+    return entry(list, upload, sorted(entries), nowMs);
+  }
+
+  private static byte[] entry(String list, long upload, List<Change> sorted, long nowMs) {
     List<Command> commands = new ArrayList<>(List.of(ListCommands.begin(list, upload)));
-    commands.addAll(afterBegin(list, upload, entries, null, nowMs));
+    commands.addAll(afterBegin(list, upload, sorted, null, nowMs));
     return CommandCodec.encode(commands);
   }
 
   /** With what the list held once the upload had begun, they also have the difference. */
   static List<Command> afterBegin(
-      String list, long upload, Set<String> entries, @Nullable Set<String> before, long nowMs) {
+      String list,
+      long upload,
+      List<Change> sorted,
+      @Nullable Iterator<Change> before,
+      long nowMs) {
     List<Command> commands = new ArrayList<>();
-    ListRun base = stage(commands, list, upload, sorted(entries));
+    ListRun base = stage(commands, list, upload, sorted.iterator());
     ListRun difference =
         before == null
             ? null
-            : stage(
-                commands, list, upload + 1, Changes.difference(sorted(before), sorted(entries)));
+            : stage(commands, list, upload + 1, Changes.difference(before, sorted.iterator()));
     commands.add(ListCommands.commit(list, base, difference, nowMs));
     return commands;
   }
@@ -71,7 +87,14 @@ public final class ListUploads {
     return ListRun.newBuilder().setId(run).setPieces(pieces).setChanges(changes).build();
   }
 
-  private static Iterator<Change> sorted(Set<String> entries) {
-    return entries.stream().map(entry -> Change.of(entry, true)).sorted(Change.ORDER).iterator();
+  static List<Change> sorted(Set<String> entries) {
+    return entries.stream().map(entry -> Change.of(entry, true)).sorted(Change.ORDER).toList();
+  }
+
+  static List<Change> sorted(Lists.Rows rows) {
+    return rows.byKey().values().stream()
+        .map(values -> TableRows.of(rows.table(), values))
+        .sorted(Change.ORDER)
+        .toList();
   }
 }

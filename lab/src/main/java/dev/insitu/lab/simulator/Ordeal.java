@@ -103,6 +103,12 @@ public final class Ordeal {
   /** Added to any of those, it gives the same run with {@link Bars}. */
   public static final long WITH_ACTIONS = 10 * WITH_SLOW_SITES;
 
+  /**
+   * Added to any seed from {@link #FIRST_LIST_SEED} on, it gives rules with lookups and with HAVING
+   * on two streams, and tables that keep changing.
+   */
+  public static final long WITH_TABLES = 2 * WITH_ACTIONS;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -211,6 +217,7 @@ public final class Ordeal {
             spanMs,
             extended,
             withLists,
+            isUsual && wholeSeed / WITH_TABLES == 1,
             seed >= FIRST_JOIN_SEED,
             isLong,
             settles,
@@ -228,7 +235,9 @@ public final class Ordeal {
     this.keyFloods = new KeyFloods(new SplittableRandom(43 * seed + 29), sites, spanMs, extended);
     this.wideEvents = isWide ? new WideEvents(forRange.split(), sites, spanMs, extended) : null;
     this.bars =
-        wholeSeed >= WITH_ACTIONS ? new Bars(new SplittableRandom(wholeSeed), spanMs) : null;
+        wholeSeed % WITH_TABLES >= WITH_ACTIONS
+            ? new Bars(new SplittableRandom(wholeSeed), spanMs)
+            : null;
     Script script =
         workload.script(
             keyFloods.rules()
@@ -490,7 +499,8 @@ public final class Ordeal {
 
   private void addRule() {
     CoordinatorMachine machine = world.coordinators.get(random.nextInt(world.coordinators.size()));
-    Rule rule = Script.parseRule(workload.ruleText("added"), world.script.streams());
+    Rule rule =
+        Script.parseRule(workload.ruleText("added"), world.script.streams(), world.script.tables());
     if (machine.isReady()) {
       world.alertLog.append(
           machine, CommandCodec.encode(List.of(new Command.PutRule(rule.text(), machine.nowMs()))));

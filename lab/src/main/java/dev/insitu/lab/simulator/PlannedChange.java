@@ -55,6 +55,7 @@ public record PlannedChange(long atMs, String name, @Nullable Rule rule) {
             .replaceFirst(
                 "PROBABILITY >= [0-9.]+",
                 String.format(Locale.ROOT, "PROBABILITY >= %.4f", threshold)),
-        script.streams());
+        script.streams(),
+        script.tables());
   }
 }

@@ -140,7 +140,8 @@ public final class Replay {
     return new Script(
         script.streams().stream().map(stream -> stream.withUnique(List.of())).toList(),
         script.rules(),
-        script.lists());
+        script.lists(),
+        script.tables());
   }
 
   /** Shows every message between locations to a tap. The run must have one thread. */
@@ -162,14 +163,12 @@ public final class Replay {
   }
 
   private boolean sitesLackLists() {
-    return lists.entries().entrySet().stream()
-        .filter(list -> !list.getValue().isEmpty())
+    return Stream.concat(lists.entries().keySet().stream(), lists.tables().keySet().stream())
+        .filter(list -> !lists.keysOf(list).isEmpty())
         .anyMatch(
             list ->
                 world.sites.values().stream()
-                    .anyMatch(
-                        members ->
-                            members.get(0).site().lists().versions(list.getKey()).isEmpty()));
+                    .anyMatch(members -> members.get(0).site().lists().versions(list).isEmpty()));
   }
 
   /** The events must be in time order. */
@@ -190,8 +189,8 @@ public final class Replay {
     world.exactClockOffsetMs = OptionalLong.of(originMs);
     try (ParallelScheduler scheduler = new ParallelScheduler(world.hub, sites, threads)) {
       world.start();
-      if (!lists.entries().isEmpty()) {
-        ListUploads.fill(world, lists.entries());
+      if (!lists.equals(Lists.NONE)) {
+        ListUploads.fill(world, lists);
       }
       sites.forEach(Partition::flush);
       Map<String, List<StreamEvent>> instant = new LinkedHashMap<>();

@@ -6,10 +6,12 @@ import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomPairs;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.lab.traffic.RandomSettled;
+import dev.insitu.lab.traffic.RandomTableRules;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -48,6 +50,7 @@ final class Workload {
       long spanMs,
       boolean extended,
       boolean withLists,
+      boolean withTables,
       boolean withJoins,
       boolean withLongWindows,
       boolean withSettle,
@@ -61,9 +64,11 @@ final class Workload {
     this.gapMs = Math.max(1, spanMs / random.nextInt(200, 1500));
     this.withinMs = Math.min(1_200_000, gapMs * random.nextInt(5, 200));
     this.source =
-        withLists
-            ? new RandomListRules(random, sites, withinMs, false)
-            : RandomRules.of(random, sites, withinMs, extended);
+        withTables
+            ? new RandomTableRules(random, sites, withinMs, false)
+            : withLists
+                ? new RandomListRules(random, sites, withinMs, false)
+                : RandomRules.of(random, sites, withinMs, extended);
     this.harmlessShare = List.of(0.0, 0.7, 0.9, 0.97).get(random.nextInt(4));
     long typicalMs = withLongWindows ? Math.min(spanMs, Time.LATEST_MS) : withinMs;
     this.keys =
@@ -147,8 +152,15 @@ final class Workload {
   String keyOf(Rule rule, int subject) {
     RandomRules sample = RandomRules.of(new SplittableRandom(subject), sites, withinMs, true);
     List<Value> values = new ArrayList<>(sample.eventValues(subject));
+    Schema things = rule.stream().sources().get(0);
     while (values.size() < rule.stream().columns().size()) {
       values.add(Value.ABSENT);
+    }
+    if (rule.key().columns().stream().anyMatch(it -> rule.stream().columns().get(it).test() != null)
+        && !rule.tables().isEmpty()) {
+      Event sent = new Event(0, sites.get(0), values.subList(0, things.version()));
+      Event row = RandomTableRules.CONTENTS.rowOf(rule.stream(), "things", sent);
+      return rule.hasKey(row) ? rule.keyOf(row) : "k" + subject;
     }
     Event event = rule.stream().rowOf("things", new Event(0, sites.get(0), values));
     return rule.keyColumn() == PartitionKey.COMPUTED || rule.stream().join() != null

@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 
 /** Random rules that also use lists, CASE, COALESCE and LENGTH. */
-public final class RandomListRules extends RandomExtendedRules {
+public sealed class RandomListRules extends RandomExtendedRules permits RandomTableRules {
   /** Contents for the two lists, which split the texts of random events in different ways. */
   public static final Map<String, Set<String>> LISTS =
       Map.of("hot", Set.of("a", "ba", "k1", "s1"), "cold", Set.of("ab", "b", "k", "s2"));
@@ -62,7 +62,7 @@ public final class RandomListRules extends RandomExtendedRules {
         + membership();
   }
 
-  private String membership() {
+  String membership() {
     return oneOf("", "", "NOT ")
         + oneOf("IN", "STARTS WITH")
         + " LIST "

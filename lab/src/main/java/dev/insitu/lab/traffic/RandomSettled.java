@@ -70,6 +70,9 @@ public final class RandomSettled {
   }
 
   private String test() {
+    if (rules instanceof RandomTableRules tables && rules.oneIn(2)) {
+      return tables.ownBound();
+    }
     String order = rules.oneOf(" = ", " <> ", " < ", " <= ", " > ", " >= ", " > ", " >= ");
     return switch (rules.random.nextInt(12)) {
       case 0, 1 -> count() + " >= " + few();

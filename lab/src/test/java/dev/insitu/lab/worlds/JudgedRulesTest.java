@@ -36,6 +36,8 @@ class JudgedRulesTest {
     Rule rule = trial.rule();
     List<Event> window = enumerable(trial);
     Assume.that(!window.isEmpty());
+    // JoinMeaningTest has the worlds of a HAVING on several streams.
+    Assume.that(!rule.text().contains("FILTER (ON"));
     double exact = PossibleWorlds.probability(rule, window);
 
     assertThat(

@@ -1,6 +1,7 @@
 package dev.insitu.lab.worlds;
 
-import dev.insitu.lab.traffic.RandomListRules;
+import dev.insitu.lab.traffic.RandomTableRules;
+import dev.insitu.reference.Lists;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.ListTest;
@@ -8,8 +9,10 @@ import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -82,6 +85,11 @@ final class PossibleWorlds {
         }
         Value tested =
             read(test.operand(), join == null ? way.event() : join.eventOf(own, way.event()));
+        if (test.table() != null) {
+          String key = TableSchema.entryOf(tested);
+          way.event().values().set(position, key == null ? Value.ABSENT : lookUp(test, key));
+          continue;
+        }
         boolean passes = tested instanceof Value.Text text && passes(test, text.text());
         way.event()
             .values()
@@ -91,8 +99,17 @@ final class PossibleWorlds {
     return ways;
   }
 
+  static Value lookUp(ListTest test, String key) {
+    Lists.Rows rows = RandomTableRules.CONTENTS.tables().get(test.list());
+    return rows.byKey().keySet().stream()
+        .filter(test.prefix() ? key::startsWith : key::equals)
+        .max(Comparator.naturalOrder())
+        .map(entry -> rows.byKey().get(entry).get(rows.table().columns().indexOf(test.field())))
+        .orElse(Value.ABSENT);
+  }
+
   static boolean passes(ListTest test, String text) {
-    return RandomListRules.LISTS.get(test.list()).stream()
+    return RandomTableRules.CONTENTS.keysOf(test.list()).stream()
         .anyMatch(test.prefix() ? text::startsWith : text::equals);
   }
 

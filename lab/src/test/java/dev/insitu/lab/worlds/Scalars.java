@@ -61,7 +61,7 @@ final class Scalars {
       case MONTH -> new Value.Int(((Value.Int) field(x, y, Calendar.MONTH)).number() + 1);
       case LOWER -> new Value.Text(text(x).toLowerCase(Locale.ROOT));
       case LENGTH -> new Value.Int(text(x).codePoints().count());
-      case AMONG -> y; // Each world has the answer in the hidden column.
+      case AMONG, PICK -> y; // Each world has the answer in the hidden column.
       case LIKE ->
           new Value.Int(text(x).matches(Pattern.quote(text(y)).replace("%", "\\E.*\\Q")) ? 1 : 0);
       case ESCAPED_LIKE -> {

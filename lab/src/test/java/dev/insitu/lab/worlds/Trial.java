@@ -6,8 +6,9 @@ import dev.insitu.lab.traffic.RandomListRules;
 import dev.insitu.lab.traffic.RandomPairs;
 import dev.insitu.lab.traffic.RandomRules;
 import dev.insitu.lab.traffic.RandomSettled;
-import dev.insitu.reference.Lists;
+import dev.insitu.lab.traffic.RandomTableRules;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -28,7 +29,7 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
         switch (random.nextInt(3)) {
           case 0 -> new RandomRules(random, SITES, 1000, seed % 2 == 0);
           case 1 -> new RandomExtendedRules(random, SITES, 1000, seed % 2 == 0);
-          default -> new RandomListRules(random, SITES, 1000, seed % 2 == 0);
+          default -> withLists(seed, random, 1000);
         };
     String text =
         Math.floorMod(seed, 5) == 4
@@ -43,13 +44,19 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
     RandomExtendedRules rules =
         random.nextInt(3) > 0
             ? new RandomExtendedRules(random, SITES, 8, seed % 2 == 0)
-            : new RandomListRules(random, SITES, 8, seed % 2 == 0);
+            : withLists(seed, random, 8);
     Supplier<String> text = () -> RandomSettled.ruleText(rules, "r");
     return of(
         random.nextInt(8) == 0 ? RandomJoins.ruleText(rules, text) : text.get(),
         rules,
         random,
         mostEvents);
+  }
+
+  private static RandomListRules withLists(long seed, SplittableRandom random, long withinMs) {
+    return (seed & 2) == 0
+        ? new RandomListRules(random, SITES, withinMs, seed % 2 == 0)
+        : new RandomTableRules(random, SITES, withinMs, seed % 2 == 0);
   }
 
   private static Trial of(String text, RandomRules rules, SplittableRandom random, int mostEvents) {
@@ -64,7 +71,7 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
       sent = isTwin ? RandomJoins.twinOf(sent) : sent;
       Event answered =
           random.nextBoolean()
-              ? new Lists(RandomListRules.LISTS).answer(stream, sent)
+              ? RandomTableRules.CONTENTS.answer(stream, sent)
               : answeredAsBySite(stream, sent);
       events.add(rule.stream().rowOf(stream.name(), answered));
     }
@@ -74,7 +81,12 @@ record Trial(Rule rule, List<Event> events, SplittableRandom random) {
   private static Event answeredAsBySite(Schema stream, Event sent) {
     List<Value> values = new ArrayList<>(sent.values());
     for (Schema.Column hidden : stream.columns().subList(values.size(), stream.columns().size())) {
-      values.add(hidden.test().answer(sent, text -> PossibleWorlds.passes(hidden.test(), text)));
+      ListTest test = hidden.test();
+      Event known = new Event(sent.time(), sent.site(), values);
+      values.add(
+          test.table() == null
+              ? test.answer(known, text -> PossibleWorlds.passes(test, text))
+              : test.lookUp(known, key -> PossibleWorlds.lookUp(test, key)));
     }
     return new Event(sent.time(), sent.site(), values);
   }

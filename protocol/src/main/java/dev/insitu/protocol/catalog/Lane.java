@@ -80,7 +80,7 @@ public final class Lane {
     for (int position = 0; position < stream().columns().size(); position++) {
       Schema.Column column = stream().columns().get(position);
       ListTest test = column.test();
-      columns.set(position, test == null ? !column.isVacant() : lists.contains(test.list()));
+      columns.set(position, test == null ? !column.isVacant() : lists.containsAll(test.lists()));
     }
     this.allColumns = new Projection(anyRule().key().toSend(columns));
     this.archivedColumns = selection == null ? null : new Projection(selection.rule().columns());

@@ -22,6 +22,7 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * What sites archive for a long lane: the events that are relevant to one rule, with the columns
@@ -111,13 +112,13 @@ public record Selection(Rule rule, Evaluator evaluator) {
 
   /** Whether the list's first entries can only excuse events, as feature level 12 sees it. */
   public boolean outlastsFillingOf(String list) {
-    return answersOf(List.of(list), test -> test.uncertain() != ListTest.CERTAIN).isEmpty()
+    return answersOf(List.of(list), test -> !test.isFlag()).isEmpty()
         && testsWidenedBy(List.of(list)).equals(testsWidenedBy(List.of()));
   }
 
   private List<Predicate> testsWidenedBy(Collection<String> lists) {
     BitSet answers = answersOf(lists, test -> true);
-    BitSet flags = answersOf(lists, test -> test.uncertain() == ListTest.CERTAIN);
+    BitSet flags = answersOf(lists, ListTest::isFlag);
     return Relevance.predicatesOf(rule.body())
         .map(test -> Narrowing.widened(Narrowing.normalized(test), answers, flags))
         .toList();
@@ -127,7 +128,7 @@ public record Selection(Rule rule, Evaluator evaluator) {
       Collection<String> lists, java.util.function.Predicate<ListTest> chosen) {
     BitSet answers = new BitSet();
     lookups().stream()
-        .filter(lookup -> lists.contains(lookup.test().list()) && chosen.test(lookup.test()))
+        .filter(lookup -> lookup.test().readsAny(lists) && chosen.test(lookup.test()))
         .forEach(lookup -> answers.set(lookup.answer()));
     return answers;
   }
@@ -145,11 +146,27 @@ public record Selection(Rule rule, Evaluator evaluator) {
   public BitSet onlyLookedUp() {
     BitSet columns = new BitSet();
     for (Lookup lookup : lookups()) {
-      Expressions.columns(lookup.test().operand()).stream()
+      lookup
+          .test()
+          .withInner()
+          .flatMapToInt(test -> Expressions.columns(test.operand()).stream())
+          .filter(column -> !lookup.source().columns().get(column).isHidden())
           .forEach(column -> columns.set(positionOf(lookup.source(), column)));
     }
     columns.andNot(rule.columns());
     return columns;
+  }
+
+  /** The lists and tables that are read to answer anew whatever depends on these. */
+  public List<String> readWith(Collection<String> lists) {
+    return Stream.concat(
+            lists.stream(),
+            lookups().stream()
+                .map(Lookup::test)
+                .filter(test -> test.readsAny(lists))
+                .flatMap(test -> test.lists().stream()))
+        .distinct()
+        .toList();
   }
 
   /** One of the rule's tests of a list, and the position of its answer in a row. */

@@ -66,6 +66,10 @@ final class AggregateReader {
     return written.get(position).isText();
   }
 
+  boolean looksUp(Predicate.Operand value) {
+    return scope.testsIn(value).stream().anyMatch(test -> test.table() != null);
+  }
+
   /** Whether each event adds a whole amount of its own to the expression. */
   boolean isAdditive(Linear sum) {
     return sum.terms().keySet().stream()
@@ -99,9 +103,13 @@ final class AggregateReader {
 
   /** The aggregate as an expression whose columns are the totals. */
   Typed read(PrimaryContext call) {
+    return scope.inAggregate(call, isOwn -> read(call, isOwn));
+  }
+
+  private Typed read(PrimaryContext call, Predicate isOwn) {
     String name = ExpressionReader.function(call);
     ArgumentsContext arguments = HavingReader.arguments(call);
-    Predicate filter = predicates.read(arguments.predicate());
+    Predicate filter = Predicate.both(isOwn, predicates.read(arguments.predicate()));
     Typed value =
         arguments.star == null
             ? expressions.read(arguments.sum(0))

@@ -24,7 +24,16 @@ import java.util.stream.Stream;
 final class CallReader {
   /** The functions that nodes below feature level 15 lack. */
   static final List<String> OF_LEVEL_15 =
-      List.of("CONCAT", "E164", "MONTH", "REPLACE", "RIGHT", "SUBSTRING", "TRIM");
+      List.of(
+          "CONCAT",
+          "E164",
+          "LOOKUP",
+          "LOOKUP_PREFIX",
+          "MONTH",
+          "REPLACE",
+          "RIGHT",
+          "SUBSTRING",
+          "TRIM");
 
   private static final int MOST_GROWTH = 8;
 
@@ -91,7 +100,9 @@ final class CallReader {
           "there is no function " + term.first.getText(),
           "use "
               + Mistakes.anyOf(
-                  Stream.concat(PARAMETERS.keySet().stream(), Stream.of("COALESCE"))
+                  Stream.concat(
+                          PARAMETERS.keySet().stream(),
+                          Stream.of("COALESCE", "LOOKUP", "LOOKUP_PREFIX"))
                       .sorted()
                       .toList()));
     }

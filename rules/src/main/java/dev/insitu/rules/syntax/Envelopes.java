@@ -21,12 +21,14 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Finds the lower bounds that hold in every world in which a test of totals does. */
 final class Envelopes {
@@ -154,6 +156,10 @@ final class Envelopes {
               Predicate.both(first.filter(), beyond), new Demand(Rule.Aggregate.COUNT, 0, 1), text)
           : List.of();
     }
+    Predicate.Operand share = shareOfOwnBound(sum);
+    if (share != null) {
+      return bound(new Predicate.Always(), new Demand(Rule.Aggregate.SUM, share, FINE_NEED), text);
+    }
     long need = needOf(sum, strictly);
     if (need == 0 || (need == 1 && sum.terms().size() > 1 && !takesWeak)) {
       return List.of();
@@ -173,6 +179,49 @@ final class Envelopes {
           : List.of(new Bound(all, roundedUp(sum, strictly), unique(text), finer(sum, strictly)));
     }
     return anyShare(sum, strictly);
+  }
+
+  /**
+   * For counts and sums that must reach the greatest of some looked-up values: an event's amount,
+   * as a share of the bound that its own value would set. The true bound is no lower, so the shares
+   * of a hit come to at least a whole. An event that may set a bound of 0 or less is a whole by
+   * itself, and so is any amount without a value.
+   *
+   * <p>It is null for any other sum. That includes a MAX without a lookup, since a stored rule must
+   * keep the filters that it has.
+   */
+  private Predicate.@Nullable Operand shareOfOwnBound(Linear sum) {
+    SortedMap<Integer, Value> added = new TreeMap<>(sum.terms());
+    List<Integer> others =
+        added.keySet().stream().filter(it -> !written.total(it).isAdditive()).toList();
+    if (others.size() != 1 || added.size() == 1) {
+      return null;
+    }
+    Aggregation limit = written.total(others.get(0));
+    Value factor = Objects.requireNonNull(added.remove(others.get(0)));
+    if (limit.kind() != Aggregation.Kind.MAX
+        || Numbers.signum(factor) > 0
+        || !written.looksUp(limit.value())) {
+      return null;
+    }
+    Predicate.Operand own = Expressions.times(limit.value(), Numbers.numerator(factor).negate());
+    if (Numbers.signum(sum.constant()) != 0) {
+      own = Expressions.call(ScalarFunction.SUBTRACT, own, new Predicate.Literal(sum.constant()));
+    }
+    Predicate.Operand amount = new Linear(added, sum.constant()).amount(written::total);
+    Predicate.Operand none = new Predicate.Literal(new Value.Int(0));
+    Predicate.Operand whole = new Predicate.Literal(new Value.Int(FINE_NEED));
+    Predicate.Operand share =
+        Expressions.call(
+            ScalarFunction.CEILING,
+            Expressions.call(
+                ScalarFunction.DIVIDE,
+                Expressions.times(amount, BigInteger.valueOf(FINE_NEED)),
+                own));
+    return new Predicate.Case(
+        limit.filter(),
+        new Predicate.Case(new Predicate.Compare(own, Operator.GREATER, none), share, whole),
+        new Predicate.Case(new Predicate.Compare(amount, Operator.GREATER, none), whole, none));
   }
 
   /** The least whole number that the terms must come to. */

@@ -7,7 +7,6 @@ import dev.insitu.rules.Predicate.Literal;
 import dev.insitu.rules.Predicate.Operand;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.ScalarFunction;
-import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.syntax.Typed.Kind;
 import dev.insitu.rules.syntax.grammar.RulesParser.FactorContext;
@@ -146,11 +145,13 @@ final class ExpressionReader {
       return new Typed(term, new Literal(new Value.Int(term.TRUE() == null ? 0 : 1)), Kind.TRUTH);
     } else if (aggregates != null && AGGREGATES.contains(function(term))) {
       return aggregates.read(term);
-    } else if (aggregates != null && term.arguments() == null) {
+    } else if (aggregates != null && (term.arguments() == null || LookupReader.isLookup(term))) {
       throw Mistakes.at(
           term,
           Mistakes.quote(term) + " is not inside an aggregate",
           "take its SUM, AVG, MIN or MAX, or test single events in WHERE");
+    } else if (LookupReader.isLookup(term)) {
+      return LookupReader.read(term, read(LookupReader.keyOf(term)), scope);
     }
     return term.arguments() == null ? column(term) : new CallReader(this).read(term);
   }
@@ -175,20 +176,7 @@ final class ExpressionReader {
       otherSteps.add(term.first);
       held = new Predicate.EarlierRef(position);
     }
-    Schema.Column column = scope.declaration(position);
-    if (column.scale() > 0) {
-      BigInteger unit = BigInteger.TEN.pow(column.scale());
-      Operand value = Expressions.call(ScalarFunction.DIVIDE, held, new Literal(Numbers.of(unit)));
-      return new Typed(term, value, Kind.NUMBER, unit, false);
-    }
-    return new Typed(
-        term,
-        held,
-        switch (column.type()) {
-          case TEXT, UNCERTAIN_TEXT -> Kind.TEXT;
-          case INT, DECIMAL, UNCERTAIN_INT -> Kind.NUMBER;
-          case BOOLEAN, UNCERTAIN_BOOLEAN -> Kind.TRUTH;
-        });
+    return Typed.ofColumn(term, held, scope.declaration(position));
   }
 
   static Typed arithmetic(

@@ -179,13 +179,18 @@ final class HavingReader {
     }
     Operator operator = operator(test, name.equals("MIN"), mirrored, negated);
     String text = (negated ? "NOT " : "") + Mistakes.source(test);
-    Bound bound = bound(call, operator, limit, text);
-    totals.add(total(call, operator, limit, bound));
-    return bound;
+    return scope.inAggregate(
+        call,
+        isOwn -> {
+          Bound bound = bound(call, isOwn, operator, limit, text);
+          totals.add(total(call, isOwn, operator, limit, bound));
+          return bound;
+        });
   }
 
   /** The greatest or least of texts has no mean, so the events beyond the limit are counted. */
-  private Total total(PrimaryContext call, Operator operator, Typed limit, Bound bound) {
+  private Total total(
+      PrimaryContext call, Predicate isOwn, Operator operator, Typed limit, Bound bound) {
     Predicate filter = Predicate.both(where, bound.filter());
     if (limit.kind() != Kind.NUMBER) {
       return new Total(shown(bound.text()), Total.Kind.COUNT, filter, ONE_EVENT.value(), ">=", 1);
@@ -194,7 +199,7 @@ final class HavingReader {
     Total.Kind kind =
         Total.Kind.valueOf(name.equals("COUNT") ? bound.demand().aggregate().name() : name);
     if (name.startsWith("M")) {
-      filter = Predicate.both(where, predicates.read(call.arguments().predicate()));
+      filter = Predicate.both(where, filterOf(call, isOwn));
     }
     return new Total(
         shown(call),
@@ -260,10 +265,15 @@ final class HavingReader {
     return arguments;
   }
 
-  private Bound bound(PrimaryContext call, Operator operator, Typed limit, String text) {
+  private Predicate filterOf(PrimaryContext call, Predicate isOwn) {
+    return Predicate.both(isOwn, predicates.read(call.arguments().predicate()));
+  }
+
+  private Bound bound(
+      PrimaryContext call, Predicate isOwn, Operator operator, Typed limit, String text) {
     String name = ExpressionReader.function(call);
     ArgumentsContext arguments = arguments(call);
-    Predicate filter = predicates.read(arguments.predicate());
+    Predicate filter = filterOf(call, isOwn);
     Typed value = arguments.star == null ? expressions.read(arguments.sum(0)) : null;
     if (value != null && name.startsWith("M")) {
       Predicate beyond = PredicateReader.compare(value, operator, limit);

@@ -2,11 +2,15 @@ package dev.insitu.rules.syntax;
 
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Join;
+import dev.insitu.rules.ListTest;
+import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.SumContext;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,17 +19,13 @@ import java.util.Map;
 final class JoinReader {
   private JoinReader() {}
 
-  static Schema read(CreateRuleContext rule, List<Schema> streams) {
+  static Schema read(CreateRuleContext rule, List<Schema> streams, List<TableSchema> tables) {
     List<Schema> sources = new ArrayList<>(List.of(stream(rule.streamName, streams)));
     for (NameContext name : rule.joined) {
       Schema source = stream(name, streams);
       if (sources.contains(source)) {
         throw Mistakes.at(name, "the rule already reads " + source.name(), "name each stream once");
-      } else if (rule.having() != null) {
-        throw Mistakes.at(
-            name,
-            "HAVING reads one stream",
-            "write a PATTERN whose steps each name their stream, or a rule for each stream");
+
       } else if (sources.size() == Join.MOST_STREAMS) {
         throw Mistakes.at(
             name, "a rule reads at most " + Join.MOST_STREAMS + " streams", "remove some");
@@ -37,18 +37,24 @@ final class JoinReader {
     }
     Map<String, Schema.Column> keyColumns = new HashMap<>();
     for (Schema source : sources) {
-      rule.sum().forEach(part -> addColumns(part, source, keyColumns));
+      rule.sum().forEach(part -> addColumns(part, new Scope(source, null, tables), keyColumns));
     }
     return new Join(sources, List.copyOf(keyColumns.keySet())).rows();
   }
 
-  private static void addColumns(SumContext part, Schema source, Map<String, Schema.Column> key) {
-    Typed read = new ExpressionReader(new Scope(source, null)).read(part);
-    for (int position : Expressions.columns(read.operand()).stream().toArray()) {
-      if (position >= source.columns().size() || source.columns().get(position).isHidden()) {
+  private static void addColumns(SumContext part, Scope scope, Map<String, Schema.Column> key) {
+    Predicate.Operand read = new ExpressionReader(scope).read(part).operand();
+    Schema source = scope.stream();
+    BitSet columns = Expressions.columns(read);
+    for (ListTest test : scope.testsIn(read).stream().flatMap(ListTest::withInner).toList()) {
+      if (test.table() == null) {
         throw Mistakes.at(
             part, "the key of several streams can't test a list", "test the list in the steps");
       }
+      columns.or(Expressions.columns(test.operand()));
+    }
+    for (int position :
+        columns.stream().filter(it -> !scope.declaration(it).isHidden()).toArray()) {
       Schema.Column own = source.columns().get(position).withFallback(null);
       Schema.Column other = key.putIfAbsent(own.name(), own);
       if (other != null && (other.type() != own.type() || other.scale() != own.scale())) {

@@ -8,6 +8,7 @@ import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Severity;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Total;
 import dev.insitu.rules.syntax.grammar.RulesParser.ActionContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
@@ -43,8 +44,11 @@ final class RuleReader {
   private RuleReader() {}
 
   static Rule read(
-      CreateRuleContext rule, List<Schema> streams, @Nullable Collection<String> lists) {
-    Scope scope = new Scope(JoinReader.read(rule, streams), lists);
+      CreateRuleContext rule,
+      List<Schema> streams,
+      @Nullable Collection<String> lists,
+      List<TableSchema> tables) {
+    Scope scope = new Scope(JoinReader.read(rule, streams, tables), lists, tables);
     PartitionKey key = key(rule.sum(), scope);
     long withinMs = withinMs(rule.within);
     // A rule that is stored keeps its SETTLE when the lateness of its stream is lowered.
@@ -107,6 +111,9 @@ final class RuleReader {
           action,
           "only a key of one value can be added to a list",
           "give PARTITION BY one column or expression");
+    }
+    if (scope.isTable(action.name())) {
+      throw Mistakes.at(action.name(), "a table's row needs values", "add the key to a list");
     }
     long most =
         action.most == null ? Action.USUAL_MOST_PER_HOUR : Literals.wholeNumber(action.most);

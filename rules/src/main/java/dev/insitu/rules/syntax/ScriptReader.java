@@ -6,14 +6,18 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.syntax.grammar.RulesParser;
+import dev.insitu.rules.syntax.grammar.RulesParser.ArgumentsContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ColumnContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateListContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateStreamContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.CreateTableContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.DurationContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ScriptContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.TestContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.UniqueContext;
@@ -40,12 +44,13 @@ public final class ScriptReader {
     Set<String> lists = new LinkedHashSet<>();
     for (CreateListContext list : script.createList()) {
       requireNew(lists, list.name(), "list");
-      if (!isListName(list.name().getText())) {
-        throw Mistakes.at(
-            list.name(),
-            "the name of a list has at most " + ListEntries.MOST_NAME_CHARACTERS + " characters",
-            "shorten it");
-      }
+      requireListName(list.name(), "list");
+    }
+    List<TableSchema> tables = new ArrayList<>();
+    Set<String> taken = new HashSet<>(lists);
+    for (CreateTableContext table : script.createTable()) {
+      requireNew(taken, table.name(), "list or table");
+      tables.add(TableReader.read(table));
     }
     List<Schema> streams = new ArrayList<>();
     Set<String> streamNames = new HashSet<>();
@@ -57,17 +62,36 @@ public final class ScriptReader {
     Set<String> ruleNames = new HashSet<>();
     for (CreateRuleContext rule : script.createRule()) {
       requireNew(ruleNames, rule.ruleName, "rule");
-      rules.add(RuleReader.read(rule, streams, lists));
+      rules.add(RuleReader.read(rule, streams, lists, tables));
     }
-    return new Script(List.copyOf(streams), List.copyOf(rules), List.copyOf(lists));
+    return new Script(
+        List.copyOf(streams), List.copyOf(rules), List.copyOf(lists), List.copyOf(tables));
+  }
+
+  static void requireListName(NameContext name, String kind) {
+    if (!isListName(name.getText())) {
+      throw Mistakes.at(
+          name,
+          "the name of a %s has at most %d characters"
+              .formatted(kind, ListEntries.MOST_NAME_CHARACTERS),
+          "shorten it");
+    }
+  }
+
+  public static TableSchema table(String text) {
+    return TableReader.read(parser(text).singleTable().createTable());
   }
 
   public static Schema stream(String text) {
     return stream(parser(text).singleStream().createStream());
   }
 
-  public static Rule rule(String text, List<Schema> streams, @Nullable Collection<String> lists) {
-    return RuleReader.read(parser(text).singleRule().createRule(), streams, lists);
+  public static Rule rule(
+      String text,
+      List<Schema> streams,
+      @Nullable Collection<String> lists,
+      List<TableSchema> tables) {
+    return RuleReader.read(parser(text).singleRule().createRule(), streams, lists, tables);
   }
 
   /** The hidden columns are put back in their places, each after the columns that it reads. */
@@ -75,21 +99,31 @@ public final class ScriptReader {
     List<String> lines = List.of(text.split("\n", -1));
     Schema declared = stream(lines.get(0));
     List<Schema.Column> columns = new ArrayList<>(declared.columns());
+    List<TableSchema> tables = List.of();
     for (String line : lines.subList(1, lines.size())) {
+      if (TableSchema.isText(line)) {
+        tables = List.of(table(line));
+        continue;
+      }
       if (line.startsWith(Lateness.STORED)) {
         declared = declared.withLateness(storedLateness(line));
         continue;
       }
       String[] parts = line.split(" ", 2);
       TestContext test = parser(parts[parts.length - 1]).singleTest().test();
+      PrimaryContext term = test.LIST() == null ? ExpressionReader.sole(test.left) : null;
+      PrimaryContext lookup = term != null && LookupReader.isLookup(term) ? term : null;
       if (!parts[0].matches("[0-9]{1,9}")
           || Integer.parseInt(parts[0]) > columns.size()
-          || test.LIST() == null) {
+          || (test.LIST() == null && lookup == null)) {
         throw Mistakes.at(test, "this is not a hidden column", "give its position and its test");
       }
       int position = Integer.parseInt(parts[0]);
       Schema before = new Schema(declared.name(), List.copyOf(columns.subList(0, position)));
-      columns.add(position, ListTestReader.column(test, new Scope(before, null)));
+      Scope scope = new Scope(before, null, tables);
+      columns.add(
+          position,
+          lookup == null ? ListTestReader.column(test, scope) : LookupReader.column(lookup, scope));
     }
     return declared.withColumns(List.copyOf(columns));
   }
@@ -107,15 +141,18 @@ public final class ScriptReader {
   }
 
   public static List<String> functionsOfLevel15(String text) {
-    ScriptContext script = parser(text).script();
+    CreateRuleContext rule = parser(text).singleRule().createRule();
     return Stream.of(
-            ExpressionReader.termsOf(script)
+            ExpressionReader.termsOf(rule)
                 .map(ExpressionReader::function)
                 .filter(CallReader.OF_LEVEL_15::contains),
-            Trees.getDescendants(script).stream()
+            Trees.getDescendants(rule).stream()
                 .filter(it -> it instanceof TestContext test && test.ESCAPE() != null)
                 .map(it -> "ESCAPE"),
-            script.createRule().stream().filter(it -> it.action() != null).map(it -> "THEN"))
+            Stream.of(rule).filter(it -> it.action() != null).map(it -> "THEN"),
+            Trees.getDescendants(rule).stream()
+                .filter(it -> it instanceof ArgumentsContext call && call.stream != null)
+                .map(it -> "FILTER (ON ...)"))
         .flatMap(words -> words)
         .distinct()
         .toList();
@@ -153,14 +190,20 @@ public final class ScriptReader {
             "every event already has " + String.join(", ", BUILT_IN_COLUMNS));
       }
       requireNew(names, column.name(), "column");
-      Schema.Column typed =
-          column.DECIMAL() == null ? new Schema.Column(name, type(column)) : decimal(column);
-      columns.add(typed.withFallback(fallback(column, typed)));
+      columns.add(column(column));
     }
     Schema plain =
         new Schema(stream.name().getText(), List.copyOf(columns))
             .withLateness(lateness(stream.late));
     return stream.unique() == null ? plain : plain.withUnique(unique(stream.unique(), plain));
+  }
+
+  static Schema.Column column(ColumnContext column) {
+    Schema.Column typed =
+        column.DECIMAL() == null
+            ? new Schema.Column(column.name().getText(), type(column))
+            : decimal(column);
+    return typed.withFallback(fallback(column, typed));
   }
 
   private static Lateness lateness(@Nullable DurationContext duration) {

@@ -36,7 +36,9 @@ final class TotalsReader {
     Schema.Column total = new Schema.Column("total", Schema.Type.INT);
     Scope ofTotals =
         new Scope(
-            new Schema("totals", Collections.nCopies(AggregateReader.MOST_TOTALS, total)), null);
+            new Schema("totals", Collections.nCopies(AggregateReader.MOST_TOTALS, total)),
+            null,
+            List.of());
     expressions = ExpressionReader.ofTotals(ofTotals, aggregates);
     predicates = new PredicateReader(ofTotals, expressions);
     narrow = new NarrowTotals(aggregates);

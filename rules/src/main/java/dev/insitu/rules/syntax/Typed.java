@@ -1,7 +1,10 @@
 package dev.insitu.rules.syntax;
 
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.Predicate;
+import dev.insitu.rules.ScalarFunction;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.math.BigInteger;
 import org.antlr.v4.runtime.ParserRuleContext;
@@ -49,6 +52,24 @@ record Typed(
         ? new Typed(place, literal, Kind.TEXT)
         : new Typed(
             place, literal, Kind.NUMBER, Numbers.denominator(value), Numbers.signum(value) < 0);
+  }
+
+  /** The value of a column, from the expression that gives it as it is held. */
+  static Typed ofColumn(ParserRuleContext place, Predicate.Operand held, Schema.Column column) {
+    if (column.scale() > 0) {
+      BigInteger unit = BigInteger.TEN.pow(column.scale());
+      Predicate.Operand value =
+          Expressions.call(ScalarFunction.DIVIDE, held, new Predicate.Literal(Numbers.of(unit)));
+      return new Typed(place, value, Kind.NUMBER, unit, false);
+    }
+    return new Typed(
+        place,
+        held,
+        switch (column.type()) {
+          case TEXT, UNCERTAIN_TEXT -> Kind.TEXT;
+          case INT, DECIMAL, UNCERTAIN_INT -> Kind.NUMBER;
+          case BOOLEAN, UNCERTAIN_BOOLEAN -> Kind.TRUTH;
+        });
   }
 
   Typed require(Kind wanted) {

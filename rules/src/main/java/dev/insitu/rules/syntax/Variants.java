@@ -3,7 +3,6 @@ package dev.insitu.rules.syntax;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
-import dev.insitu.rules.Schema;
 import dev.insitu.rules.syntax.grammar.RulesParser.ConjunctionContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NegationContext;
@@ -47,7 +46,7 @@ public record Variants(Rule rule, List<Dial> dials, Rule loosest) {
   private record Place(String of, Token number, Stream<BigDecimal> values) {}
 
   /** A variant that would be refused, as too costly for example, is left out. */
-  public static Variants of(Rule rule, List<Schema> streams) {
+  public static Variants of(Rule rule) {
     List<Dial> dials = new ArrayList<>();
     Map<Token, BigDecimal> lowest = new HashMap<>();
     Rule loosest = rule;
@@ -55,11 +54,10 @@ public record Variants(Rule rule, List<Dial> dials, Rule loosest) {
       BigDecimal own = valueOf(place.number());
       SortedMap<BigDecimal, Rule> settings = new TreeMap<>(Map.of(own, rule));
       for (BigDecimal value : place.values().filter(it -> it.compareTo(own) != 0).toList()) {
-        edited(rule, Map.of(place.number(), value), streams)
-            .ifPresent(it -> settings.put(value, it));
+        edited(rule, Map.of(place.number(), value)).ifPresent(it -> settings.put(value, it));
       }
       lowest.put(place.number(), settings.firstKey());
-      Optional<Rule> looser = edited(rule, lowest, streams);
+      Optional<Rule> looser = edited(rule, lowest);
       if (looser.isEmpty()) {
         lowest.remove(place.number());
         settings.headMap(own).clear();
@@ -125,8 +123,7 @@ public record Variants(Rule rule, List<Dial> dials, Rule loosest) {
     return bounds;
   }
 
-  private static Optional<Rule> edited(
-      Rule rule, Map<Token, BigDecimal> numbers, List<Schema> streams) {
+  private static Optional<Rule> edited(Rule rule, Map<Token, BigDecimal> numbers) {
     StringBuilder text = new StringBuilder(rule.text());
     numbers.entrySet().stream()
         .sorted(Comparator.comparingInt(number -> -number.getKey().getStartIndex()))
@@ -139,7 +136,8 @@ public record Variants(Rule rule, List<Dial> dials, Rule loosest) {
                   number.getValue().toPlainString());
             });
     try {
-      return Optional.of(ScriptReader.rule(text.toString(), streams, null));
+      return Optional.of(
+          ScriptReader.rule(text.toString(), rule.stream().sources(), null, List.of()));
     } catch (RuleException refused) {
       return Optional.empty();
     }

@@ -57,6 +57,7 @@ import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Severity;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.server.alertlog.AlertLogService;
 import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.backup.BackupService;
@@ -341,6 +342,11 @@ final class CoordinatorService implements CoordinatorApi {
   @Override
   public void checkSites(Rule rule) {
     ruleChanges.checkSites(rule);
+  }
+
+  @Override
+  public List<TableSchema> tableSchemas() {
+    return logService.state().catalog().tables();
   }
 
   @Override

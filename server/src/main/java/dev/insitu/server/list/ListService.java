@@ -2,6 +2,7 @@ package dev.insitu.server.list;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.alertlog.LostList;
+import dev.insitu.alertlog.catalog.DeclaredTables;
 import dev.insitu.alertlog.catalog.RuleVersion;
 import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.alertlog.list.ListRows;
@@ -13,15 +14,22 @@ import dev.insitu.api.routes.ListsApi;
 import dev.insitu.host.Folders;
 import dev.insitu.host.config.Caller;
 import dev.insitu.ingest.ListFile;
+import dev.insitu.ingest.file.FileForm;
+import dev.insitu.ingest.file.TraceException;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.DeclareTable;
 import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.server.change.Change;
 import dev.insitu.server.change.ChangeService;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -41,6 +49,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -80,12 +89,16 @@ public final class ListService implements ListsApi, AutoCloseable {
     Folders.delete(folder);
   }
 
-  /** The lists that were put, that a rule names, or that this node's rules file declares. */
+  /**
+   * The tables, and the lists that were put, that a rule names, or that this node's rules file
+   * declares.
+   */
   public SortedSet<String> names() {
     AlertLogStateMachine state = log.get();
     SortedSet<String> names = new TreeSet<>(runtime.script().lists());
     state.lists().heads().forEach(head -> names.add(head.getName()));
     names.addAll(state.catalog().extras().getFilledListsList());
+    state.catalog().extras().getTablesList().forEach(text -> names.add(TableSchema.nameIn(text)));
     state.catalog().streams().stream()
         .flatMap(stream -> stream.columns().stream())
         .map(Schema.Column::test)
@@ -130,6 +143,9 @@ public final class ListService implements ListsApi, AutoCloseable {
   public Change editOf(String list, ListEntry entry, OptionalLong lifeMs, Caller by) {
     requireLevel();
     requireKnown(list);
+    if (entry.getPresent() && entry.getValues().isEmpty()) {
+      requireNoTable(list);
+    }
     long nowMs = runtime.nowMs();
     return new Change(
         contentOf(entry, lifeMs),
@@ -153,6 +169,7 @@ public final class ListService implements ListsApi, AutoCloseable {
   private Change editOf(String list, List<Edit> edits, Caller by) {
     FeatureGate.require(log.get().catalog(), FeatureLevel.V15, "changes of several entries");
     requireKnown(list);
+    requireNoTable(list);
     EditList.Builder edit = EditList.newBuilder().setList(list).setAtMs(runtime.nowMs());
     edits.forEach(one -> edit.addSeveral(dated(one.entry(), one.lifeMs(), edit.getAtMs())));
     return new Change(
@@ -220,6 +237,92 @@ public final class ListService implements ListsApi, AutoCloseable {
       boolean mayEmpty,
       OptionalLong seenMs,
       ChangeRequest request) {
+    return upload(
+        list,
+        file,
+        () -> {
+          requireNoTable(list);
+          return UploadedFile.ofList(file);
+        },
+        changedMs,
+        mayEmpty,
+        seenMs,
+        request);
+  }
+
+  @Override
+  public CompletableFuture<Status> replaceRows(
+      String table,
+      Path file,
+      FileForm form,
+      Consumer<String> notes,
+      long changedMs,
+      boolean mayEmpty,
+      OptionalLong seenMs,
+      ChangeRequest request) {
+    return upload(
+        table,
+        file,
+        () -> new UploadedFile.OfTable(file, tableNamed(table), form, notes),
+        changedMs,
+        mayEmpty,
+        seenMs,
+        request);
+  }
+
+  @Override
+  public CompletableFuture<TableSchema> table(String name) {
+    return read(() -> tableNamed(name));
+  }
+
+  @Override
+  public CompletableFuture<Status> declare(TableSchema table, ChangeRequest request) {
+    return change(
+        table.name(),
+        request,
+        () -> {
+          Message.Catalog catalog = log.get().catalog();
+          FeatureGate.require(catalog, FeatureLevel.V15, "tables");
+          changes.requireRecovered();
+          if (catalog.table(table.name()).isEmpty() && names().contains(table.name())) {
+            throw Problem.conflict("there is already a list " + table.name());
+          }
+          DeclareTable.Builder declare =
+              DeclareTable.newBuilder().setText(table.text()).setAtMs(runtime.nowMs());
+          return new Change(
+              table.text(),
+              List.of(
+                  new Command.Envelope(CommandBody.newBuilder().setDeclareTable(declare).build())),
+              List.of(new Act(request.by(), Act.Kind.LIST, table.name(), "create", table.text())),
+              refusal ->
+                  Problem.conflict(
+                      DeclaredTables.refusal(log.get().catalog(), table)
+                          .orElse("another change has crossed this one; send it again")));
+        });
+  }
+
+  private TableSchema tableNamed(String name) {
+    Message.Catalog catalog = log.get().catalog();
+    FeatureGate.require(catalog, FeatureLevel.V15, "tables");
+    return catalog.table(name).orElseThrow(() -> ListsApi.noSuchTable(name, catalog.tables()));
+  }
+
+  private void requireNoTable(String list) {
+    if (log.get().catalog().table(list).isPresent()) {
+      throw Problem.conflict(
+          list + " is a table, whose rows need values: use 'insitu tables', or /v1/tables");
+    }
+  }
+
+  /** It asks for the contents once this node is up to date. */
+  private CompletableFuture<Status> upload(
+      String list,
+      Path file,
+      Supplier<UploadedFile> contents,
+      long changedMs,
+      boolean mayEmpty,
+      OptionalLong seenMs,
+      ChangeRequest request) {
     return Objects.requireNonNull(bodies.get(file))
         .thenCompose(
             onArrival ->
@@ -239,12 +342,12 @@ public final class ListService implements ListsApi, AutoCloseable {
         .thenApplyAsync(
             upload -> {
               try {
-                upload.run(file, folder, changedMs, mayEmpty);
+                upload.run(contents.get(), folder, changedMs, mayEmpty);
                 return status(rowsOf(list).head());
               } catch (ListFile.BadLine bad) {
-                throw Problem.badRequest("line " + bad.line() + ": " + bad.reason())
-                    .with("line", bad.line())
-                    .with("reason", bad.reason());
+                throw Problem.badLine(bad.line(), bad.reason());
+              } catch (TraceException bad) {
+                throw Problem.badLine(bad.line(), bad.reason());
               } catch (IOException | UncheckedIOException failure) {
                 throw diskProblem(failure);
               } catch (InterruptedException stopped) {
@@ -314,15 +417,20 @@ public final class ListService implements ListsApi, AutoCloseable {
       case CHANGE_LIST_INCOMPLETE -> incomplete(list);
       case CHANGE_WOULD_EMPTY_LIST ->
           Problem.badRequest(
-              "the file has no entries; if the list is to be empty, use 'insitu lists put --empty', or ?empty=true");
+              "the file has no entries; if the %s is to be empty, use 'insitu %1$ss put --empty', or ?empty=true"
+                  .formatted(kindOf(list)));
       case CHANGE_UPLOAD_REPLACED ->
           Problem.conflict("a later upload of this list has taken this one's place");
       default -> throw new IllegalArgumentException("no list is refused with " + refusal);
     };
   }
 
-  private static Problem noSuchEntry(String list) {
-    return Problem.notFound("the list " + list + " has no such entry");
+  private String kindOf(String list) {
+    return log.get().catalog().table(list).isPresent() ? "table" : "list";
+  }
+
+  private Problem noSuchEntry(String list) {
+    return Problem.notFound("the " + kindOf(list) + " " + list + " has no such entry");
   }
 
   private Problem incomplete(String list) {

@@ -11,35 +11,41 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
-import java.util.stream.IntStream;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts the entries of an upload and drops repeats, in a heap that does not grow with their number.
+ * Sorts the entries of an upload and drops repeated ones, in a heap that does not grow with their
+ * number.
  */
 final class ListSorter implements Closeable {
   private static final long HEAP_BYTES = 8 << 20;
 
   /** What an entry takes besides its text. */
-  private static final int ENTRY_BYTES = 52;
+  private static final int ENTRY_BYTES = 56;
 
   private final Path folder;
   private final List<Change> held = new ArrayList<>();
   private final List<PieceFile> spilled = new ArrayList<>();
   private long heldBytes;
   private long count;
+  private @Nullable Change repeated;
 
   ListSorter(Path folder) {
     this.folder = folder;
   }
 
-  void add(String entry) throws IOException {
+  void add(Change change) throws IOException {
     if (++count > ListHandler.MOST_ENTRIES) {
       throw Problem.tooLarge(
           String.format(Locale.ROOT, "a list has at most %,d entries", ListHandler.MOST_ENTRIES));
     }
-    Change change = Change.of(entry, true);
+
     held.add(change);
-    heldBytes += ENTRY_BYTES + change.entry().length;
+    heldBytes +=
+        ENTRY_BYTES
+            + change.entry().length
+            + (change.values().length == 0 ? 0 : 16 + change.values().length);
     if (heldBytes >= HEAP_BYTES) {
       PieceFile part = new PieceFile(folder);
       spilled.add(part);
@@ -54,15 +60,29 @@ final class ListSorter implements Closeable {
     for (PieceFile part : spilled) {
       parts.add(part.read());
     }
-    return Changes.merge(parts);
+    return Changes.merge(parts, this::noteRepeated);
+  }
+
+  /** An entry that was dropped, once all have been read in order. */
+  Optional<Change> repeated() {
+    return Optional.ofNullable(repeated);
+  }
+
+  private void noteRepeated(Change change) {
+    repeated = repeated == null ? change : repeated;
   }
 
   private Iterator<Change> sortHeld() {
     held.sort(Change.ORDER);
-    return IntStream.range(0, held.size())
-        .filter(i -> i == 0 || Change.ORDER.compare(held.get(i - 1), held.get(i)) != 0)
-        .mapToObj(held::get)
-        .iterator();
+    List<Change> distinct = new ArrayList<>(held.size());
+    for (int i = 0; i < held.size(); i++) {
+      if (i > 0 && Change.ORDER.compare(held.get(i - 1), held.get(i)) == 0) {
+        noteRepeated(held.get(i));
+      } else {
+        distinct.add(held.get(i));
+      }
+    }
+    return distinct.iterator();
   }
 
   @Override

@@ -8,7 +8,6 @@ import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.host.config.Caller;
-import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Changes;
@@ -20,7 +19,6 @@ import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.RequestStamp;
-import dev.insitu.rules.KeyedHash;
 import dev.insitu.server.alertlog.BulkAppender;
 import dev.insitu.server.change.Change;
 import dev.insitu.server.change.ChangeService;
@@ -125,7 +123,7 @@ final class ListUpload {
     return version;
   }
 
-  void run(Path file, Path folder, long changedMs, boolean mayEmpty)
+  void run(UploadedFile file, Path folder, long changedMs, boolean mayEmpty)
       throws IOException, InterruptedException {
     try (PieceFile base = new PieceFile(folder);
         PieceFile difference = new PieceFile(folder)) {
@@ -181,16 +179,18 @@ final class ListUpload {
   }
 
   /** Returns a hash of the entries. */
-  private static long sort(Path file, Path folder, PieceFile sorted) throws IOException {
+  private static long sort(UploadedFile file, Path folder, PieceFile sorted) throws IOException {
     long[] hash = {0};
     try (ListSorter sorter = new ListSorter(folder)) {
-      ListFile.read(
-          file,
+      file.read(
           entry -> {
             sorter.add(entry);
-            hash[0] += KeyedHash.shared(entry);
+            hash[0] += entry.digest();
           });
       sorted.write(sorter.sorted(), Long.MAX_VALUE);
+      if (sorter.repeated().isPresent()) {
+        file.onRepeated(sorter.repeated().get());
+      }
     }
     return hash[0];
   }

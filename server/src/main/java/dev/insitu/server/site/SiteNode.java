@@ -23,6 +23,7 @@ import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.replication.ReplicatedLog;
 import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.server.alertlog.KeptNote;
 import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.audit.ForcedVotes;
@@ -632,11 +633,17 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
+  public List<TableSchema> tableSchemas() {
+    return catalog.tables();
+  }
+
+  @Override
   public CompletableFuture<List<SiteApi.ListCopy>> lists(String list, String after, int limit) {
     return runtime.askUpToDate(
         () -> {
           SortedSet<String> names = site.lists().names();
           names.addAll(runtime.script().lists());
+          catalog.extras().getTablesList().forEach(text -> names.add(TableSchema.nameIn(text)));
           site.rules().inForce().forEach(rule -> names.addAll(rule.namedLists()));
           return names.stream()
               .map(
@@ -645,7 +652,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
                           name,
                           site.lists().versions(name),
                           name.equals(list) && limit > 0
-                              ? site.lists().entries(list, after, limit)
+                              ? site.lists().rows(list, after, limit)
                               : List.of()))
               .toList();
         });

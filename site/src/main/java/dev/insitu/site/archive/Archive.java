@@ -330,7 +330,10 @@ public final class Archive implements Heir {
     }
     Archive source = owner.withId(work.source());
     boolean canGoOn =
-        nowMs < work.untilMs() && work.lists().stream().allMatch(lists::hasFirstVersion);
+        nowMs < work.untilMs()
+            && rows().selection.readWith(work.lists()).stream()
+                .filter(list -> work.lists().contains(list) || rows().filled.contains(list))
+                .allMatch(lists::hasFirstVersion);
     reselection =
         canGoOn
             ? work.step(

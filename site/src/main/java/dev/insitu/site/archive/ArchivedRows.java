@@ -121,7 +121,7 @@ final class ArchivedRows {
         lists.answeringRow(stream, 0, new Event(event.time(), site, List.copyOf(values)));
     for (int position : positions) {
       ListTest test = stream.columns().get(position).test();
-      if (test != null && anew.contains(test.list())) {
+      if (test != null && test.readsAny(anew)) {
         values.set(position, answered.value(position));
       }
     }

@@ -7,15 +7,14 @@ import static dev.insitu.rules.EventBlock.next;
 import dev.insitu.protocol.backtest.KeyHashes;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.Numeral;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.BacktestResult;
 import dev.insitu.protocol.proto.BacktestTask;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.site.store.SavedBlock;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntConsumer;
@@ -46,9 +45,9 @@ final class Pass {
       IntConsumer percent) {
     SiteAccess site = host.site();
     site.catchUp();
-    List<Schema> streams =
-        site.ask(state -> Optional.of(state.catalog().streams())).orElse(List.of());
-    Rule rule = Script.parseRule(task.getRule(), streams);
+    Message.Catalog catalog =
+        site.ask(state -> Optional.of(state.catalog())).orElse(Message.Catalog.NONE);
+    Rule rule = Script.parseRule(task.getRule(), catalog.streams(), catalog.tables());
     int[] sent =
         task.getFetch().getColumnsList().stream().mapToInt(rule.stream()::indexOf).toArray();
     BitSet columns = rule.columns();

@@ -36,7 +36,11 @@ final class AnsweringValues extends AbstractList<Value> implements RandomAccess 
     answers = answers == null ? new Value[columns.size()] : answers;
     Value answer = answers[position];
     if (answer == null) {
-      answer = test.answer(event, text -> lists.passes(test, seq, text));
+      answer =
+          lists.answer(
+              test,
+              seq,
+              test.inner().isEmpty() ? event : new Event(event.time(), event.site(), this));
       answers[position] = answer;
     }
     return answer;

@@ -7,6 +7,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.list.TableRows;
 import dev.insitu.protocol.proto.ListAnchor;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListPage;
@@ -18,6 +19,8 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
+import dev.insitu.rules.Value;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SharedPagedLog;
 import java.util.ArrayList;
@@ -122,9 +125,20 @@ public final class SiteLists {
     return versions(name).stream().limit(1).anyMatch(first -> first.seq() == 0);
   }
 
-  boolean passes(ListTest test, long seq, String text) {
+  /** The value of an event's hidden column. */
+  Value answer(ListTest test, long seq, Event event) {
     HeldList list = filled.contains(test.list()) ? lists.get(test.list()) : null;
-    return list != null && list.at(seq).find(text, test.prefix()) != null;
+    Contents contents = list == null ? Contents.EMPTY : list.at(seq);
+    TableSchema table = test.table();
+    if (table == null) {
+      return test.answer(event, text -> contents.find(text, test.prefix()) != null);
+    }
+    return test.lookUp(
+        event,
+        key -> {
+          Change row = contents.find(key, test.prefix());
+          return row == null ? Value.ABSENT : TableRows.valueOf(row, table, test.field());
+        });
   }
 
   /**
@@ -141,13 +155,18 @@ public final class SiteLists {
 
   /** The first entries after this one, in the latest version. */
   public List<String> entries(String name, String after, int limit) {
+    return rows(name, after, limit).stream().map(Change::text).toList();
+  }
+
+  /** The same, with their values. */
+  public List<Change> rows(String name, String after, int limit) {
     HeldList list = lists.get(name);
     Iterator<Change> all =
         (list == null ? Contents.EMPTY : list.latest().tested())
             .entriesAfter(after.getBytes(UTF_8));
-    List<String> page = new ArrayList<>();
+    List<Change> page = new ArrayList<>();
     while (page.size() < limit && all.hasNext()) {
-      page.add(all.next().text());
+      page.add(all.next());
     }
     return page;
   }

@@ -14,9 +14,11 @@ import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Value;
 import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
 import java.util.ArrayDeque;
@@ -43,9 +45,9 @@ import org.junit.jupiter.params.provider.MethodSource;
 class SiteListsTest {
   private static final String LIST = "hot";
   private static final ListTest EXACT =
-      new ListTest(LIST, false, new Predicate.ColumnRef(0), ListTest.CERTAIN);
+      new ListTest(LIST, false, new Predicate.ColumnRef(0), ListTest.CERTAIN, null, List.of());
   private static final ListTest PREFIX =
-      new ListTest(LIST, true, new Predicate.ColumnRef(0), ListTest.CERTAIN);
+      new ListTest(LIST, true, new Predicate.ColumnRef(0), ListTest.CERTAIN, null, List.of());
 
   /**
    * A member, and the log that it has applied. Each entry saves one event, so indexes and numbers
@@ -242,8 +244,8 @@ class SiteListsTest {
                   .orElseThrow()
                   .version());
       String text = text() + (random.nextBoolean() ? "" : text());
-      assertThat(lists.passes(EXACT, seq, text)).isEqualTo(entries.contains(text));
-      assertThat(lists.passes(PREFIX, seq, text))
+      assertThat(passes(lists, EXACT, seq, text)).isEqualTo(entries.contains(text));
+      assertThat(passes(lists, PREFIX, seq, text))
           .isEqualTo(entries.stream().anyMatch(text::startsWith));
     }
   }
@@ -351,5 +353,11 @@ class SiteListsTest {
                 () -> List.of("a", "b", "7", "\u010d", "\uD83D\uDE00").get(random.nextInt(5)))
             .limit(random.nextInt(2, 5))
             .collect(Collectors.joining());
+  }
+
+  private static boolean passes(SiteLists lists, ListTest test, long seq, String text) {
+    return lists
+        .answer(test, seq, new Event(0, "s", List.of(new Value.Text(text))))
+        .equals(new Value.Int(1));
   }
 }

@@ -3,13 +3,16 @@ grammar Rules;
 
 options { caseInsensitive = true; }
 
-script     : (CREATE (createStream | createRule | createList) ';'?)* EOF ;
+script     : (CREATE (createStream | createRule | createList | createTable) ';'?)* EOF ;
 singleRule : CREATE createRule ';'? EOF ;
 singleStream : CREATE createStream ';'? EOF ;
+singleTable : CREATE createTable ';'? EOF ;
 singleTest : test EOF ;
 
 createList   : LIST name ;
 createStream : STREAM name '(' column (',' column)* ')' unique? (LATE UP TO late=duration)? ;
+createTable  : TABLE name '(' tableColumn (',' tableColumn)* ')' ;
+tableColumn  : column (PRIMARY KEY)? ;
 unique       : UNIQUE '(' name (',' name)* ')' ;
 column
   : name
@@ -63,7 +66,8 @@ primary
 choice : CASE subject=sum? branch+ (ELSE otherwise=sum)? END ;
 branch : WHEN predicate THEN sum ;
 arguments
-  : '(' (star='*' | DISTINCT? sum (',' sum)*) ')' (FILTER '(' WHERE predicate ')')?
+  : '(' (star='*' | DISTINCT? sum (',' sum)*) ')'
+    (FILTER '(' (ON stream=name (WHERE predicate)? | WHERE predicate) ')')?
   ;
 literal : number | STRING ;
 number  : '-'? NUMBER ;
@@ -74,6 +78,7 @@ name
   | QUIET | RULE | SECONDS | SITES | STREAM | TEXT | UNCERTAIN | WAIT | DEFAULT | IS | NULL
   | BETWEEN | DAYS | DECIMAL | FILTER | LIST | PERMUTE | SETTLE | STARTS | STRICT
   | CASE | WHEN | THEN | ELSE | END | FROM | NOW | SEVERITY | UNIQUE | LATE | UP | TO | ESCAPE
+  | TABLE | PRIMARY
   | ADD | KEY | MOST | PER
   ;
 
@@ -118,6 +123,7 @@ PARTITION    : 'PARTITION' ;
 PATTERN      : 'PATTERN' ;
 PER          : 'PER' ;
 PERMUTE      : 'PERMUTE' ;
+PRIMARY      : 'PRIMARY' ;
 PROBABILITY  : 'PROBABILITY' ;
 QUIET        : 'QUIET' ;
 RULE         : 'RULE' ;
@@ -128,6 +134,7 @@ SITES        : 'SITES' ;
 STARTS       : 'STARTS' ;
 STREAM       : 'STREAM' ;
 STRICT       : 'STRICT' ;
+TABLE        : 'TABLE' ;
 TEXT         : 'TEXT' ;
 THEN         : 'THEN' ;
 TRUE         : 'TRUE' ;
