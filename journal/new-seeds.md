@@ -52,5 +52,5 @@ The first 123 ran before the fixes, 30 on a part of them, and 89 on all but the 
 | 2000900000111 | An alert under `SETTLE` counts too few events. | Not traced. It passes since [lost events that were dated ahead](lost-events-dated-ahead.md) are allowed for. |
 | 2000900000005 | A later hit is alerted in place of an earlier one. | [The checker was wrong](needless-holds.md#missing-values-and-rules-on-several-streams), and a push lacked a value that it could have had. |
 | 2000902000077 | An evaluation has an event twice. | **Mended.** After a power loss the coordinators' clock was 3 s behind, so the gateway noted an earlier beat than the site had reported. The clock caught up, and a late copy of the site's greeting then looked like a site that had gone back in time. So a report was read again. A restatement followed, and no alert was wrong. For 2 s after such a beat, no greeting takes the stream back (`SiteGatewayTest`). |
-| 2000900000091 | A status names a site after its fault. | **Open.** The site had lost disks while the coordinators were down. It is named until the log has admitted it, about a second after their return. |
+| 2000900000091 | A status names a site after its fault. | The site had lost disks while the coordinators were down, so its gateway dropped its reports until the log had the loss. In that time the probers' first answers were late, and it was given up. A site that waits only for the log is now spared (`SiteGatewayTest`). |
 | 2000901000007 | Matches have no alert. | It has tiny limits, and its replay was still under way when the run ended. We did not run it for longer. |

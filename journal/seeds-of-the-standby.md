@@ -52,5 +52,5 @@ Each stays, since the contract allows what it excuses. Each now has a test of it
 - **A lost change of a list that one site holds** could come back by itself if the coordinators signed a digest of each version, and the sites kept that. Without it, that site's word is the same as a thief's. It was not built.
 - **A freeze of under 0.75 s** is within what two clocks may differ by, plus a beat. Members that tracked each other's offsets over the site's own network could notice it. That was not built either.
 - In seed 12000000070023, 95 matches had no alert at the end. Its scans come in parts of 8 bytes, and its load was still under way. We let it run on, and the last of them was alerted 400 s later. Seed 2000901000007 now has all its alerts, late.
-- Seed 2000900000091 no longer names a site, though nothing was done for it. Twelve staged returns of the coordinators to a site that had been down, nine of them with a loss, named none either. So its cause is unknown.
+- Seed 2000900000091 no longer names a site, though nothing was done for it. Twelve staged returns of the coordinators to a site that had been down, nine of them with a loss, named none either. It came back later, and [is traced](new-seeds.md).
 - Seed 13000000061402 is late for its costly key only, as several other mixed seeds are. We did not trace those.

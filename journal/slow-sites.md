@@ -38,7 +38,8 @@ The ordeal found three things that we had got wrong:
 A revision at first waited for the slowest of the sites that its alert named. It now needs only those that have caught up.
 
 At the full size, two alerts then got the same revision three times, 10 s apart, while a voter could not catch up with the log. Each named fewer sites than the last, and the log takes any revision that hears a further site.
-We infer that the owner did not see its commit, and worked the revision out anew. It now repeats its first proposal unless the new one says more. A stricter test in the log would cover a change of owner too, but would change how stored entries apply.
+We infer that the owner did not see its commit, and worked the revision out anew. At first the owner repeated its first proposal unless the new one said more, which a new owner can't do. A stricter test of every revision would change how stored entries apply.
+Now a revision comes with the offset of the record that it was made of, in a command of its own, and the log refuses it if that record is no longer the last. Older entries lack that command, and apply as ever.
 
 ## It must also stay heard
 We had meant to leave the old ways of giving a site up as they were. But a site that was 1.2 s behind was then given up after 5 s, and taken back a second later, which is the flapping that we wanted to end.

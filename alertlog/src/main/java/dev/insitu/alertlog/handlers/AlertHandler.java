@@ -29,6 +29,7 @@ import dev.insitu.rules.Action;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Shadow;
+import dev.insitu.protocol.proto.CommandBody;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -74,6 +75,9 @@ public final class AlertHandler implements StateHandler {
   private final UnrevisedAlerts unrevised;
   private final CountedEvents counted;
 
+  /** The offset that the next command, a revision, is meant to replace, or -1 for any. */
+  private long revised = -1;
+
   public AlertHandler(
       Topology topology,
       KeyValueStore store,
@@ -107,6 +111,7 @@ public final class AlertHandler implements StateHandler {
   @Override
   public void register(CommandRouter router) {
     router.on(Command.Alert.class, this::add);
+    router.on(CommandBody.KindCase.REVISES, (batch, body) -> revised = body.getRevises());
     router.on(Command.Counted.class, counted::add);
     router.on(Command.Trim.class, (batch, trim) -> records.trimBefore(batch, trim.firstOffset()));
   }
@@ -180,9 +185,7 @@ public final class AlertHandler implements StateHandler {
   }
 
   private void add(Batch batch, Command.Alert alert) {
-    if (alert.revision()
-        ? sites.knowsAllSites(alert.seats()) && unrevised.removeIfRevised(batch, alert)
-        : addIfNew(batch, alert)) {
+    if (alert.revision() ? replacesLast(batch, alert) : addIfNew(batch, alert)) {
       Command.Alert record = alert.withSeats(Command.Alert.ANY_SEATS).withAction(null);
       if (Shadow.isShadow(alert.rule())) {
         if (isOfLevel12() && !record.unheard().isEmpty()) {
@@ -195,6 +198,14 @@ public final class AlertHandler implements StateHandler {
         publish(batch, record.revision() ? record : acted(batch, record));
       }
     }
+  }
+
+  private boolean replacesLast(Batch batch, Command.Alert revision) {
+    long offset = revised;
+    revised = -1;
+    return sites.knowsAllSites(revision.seats())
+        && (offset < 0 || unrevised.isLastAt(revision, offset))
+        && unrevised.removeIfRevised(batch, revision);
   }
 
   private boolean addIfNew(Batch batch, Command.Alert alert) {

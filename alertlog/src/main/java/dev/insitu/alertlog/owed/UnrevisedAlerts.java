@@ -86,6 +86,12 @@ public final class UnrevisedAlerts {
     return store.get(UNREVISED, Rows.of(queue, offset)) != null;
   }
 
+  /** Whether the last record with this revision's id lies at this offset, and leaves a site out. */
+  public boolean isLastAt(Command.Alert revision, long offset) {
+    byte[] last = store.get(UNREVISED, idRow(revision));
+    return last != null && Rows.number(last, 1) == offset;
+  }
+
   /** Removes the record that a revision replaces. It must have heard a site that that had not. */
   public boolean removeIfRevised(Batch batch, Command.Alert revision) {
     byte[] offset = store.get(UNREVISED, idRow(revision));

@@ -77,6 +77,12 @@ public final class IncarnationCheck {
     return known == null && !incarnation.followsLoss();
   }
 
+  /** Whether the site waits for nothing but the log. */
+  boolean isBeingRegistered(String site) {
+    Registration own = registrations.get(site);
+    return own != null && own.ticket != null && !own.ticket.isDone();
+  }
+
   /** The log must have this before a loss, which may take every other trace of it. */
   void onDatedAhead(String site, DatedAhead notice) {
     Registration own = registrations.computeIfAbsent(site, unused -> new Registration());

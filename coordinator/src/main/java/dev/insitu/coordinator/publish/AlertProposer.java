@@ -4,6 +4,7 @@ import dev.insitu.alertlog.store.CommandRouter;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
+import dev.insitu.protocol.proto.CommandBody;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -95,6 +96,10 @@ public final class AlertProposer implements Proposer {
       Flow flow, Command command, int bytes, Ticket ticket, Outbox.Shown shown, long readPosition) {
     boolean isAlert() {
       return command instanceof Command.Alert alert && !alert.revision();
+    }
+
+    boolean isRevision() {
+      return command instanceof Command.Alert alert && alert.revision();
     }
   }
 
@@ -218,11 +223,18 @@ public final class AlertProposer implements Proposer {
 
   private static byte[] encode(List<Proposal> proposals, Outbox.Taken taken) {
     List<Command> commands = new ArrayList<>(taken.commands());
-    long fence = proposals.stream().mapToLong(Proposal::readPosition).min().orElse(UNFENCED);
+    long fence = proposals.stream().filter(it -> !it.isRevision()).mapToLong(Proposal::readPosition).min().orElse(UNFENCED);
     if (fence != UNFENCED) {
       commands.add(new Command.Fence(fence));
     }
-    proposals.forEach(proposal -> commands.add(proposal.command()));
+    for (Proposal proposal : proposals) {
+      if (proposal.isRevision() && proposal.readPosition() != UNFENCED) {
+        commands.add(
+            new Command.Envelope(
+                CommandBody.newBuilder().setRevises(proposal.readPosition()).build()));
+      }
+      commands.add(proposal.command());
+    }
     return CommandCodec.encode(commands);
   }
 

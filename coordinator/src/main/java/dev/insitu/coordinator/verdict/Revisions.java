@@ -56,17 +56,6 @@ public final class Revisions {
   /** A revision that shows too little is better than none, so a site is asked only so often. */
   private static final int MOST_EXHIBIT_ROUNDS = 20;
 
-  private record Proposal(
-      Command.Alert revision, WindowFetch.Finding finding, List<SiteId> countedRemoved) {
-    boolean saysAsMuchAs(Proposal later) {
-      return revision.probability() == later.revision.probability()
-          && revision.evidence().equals(later.revision.evidence())
-          && Objects.equals(revision.summary(), later.revision.summary())
-          && revision.unheard().containsAll(later.revision.unheard())
-          && countedRemoved.equals(later.countedRemoved);
-    }
-  }
-
   /**
    * The work on one record. A revision replaces it, and starts afresh if it too leaves sites out.
    */
@@ -87,7 +76,6 @@ public final class Revisions {
 
     long exhibitBeat = Long.MIN_VALUE;
     AlertProposer.@Nullable Ticket ticket;
-    @Nullable Proposal proposal;
 
     Task(long offset, Command.Alert alert, WindowFetch window, LoggedWindow logged) {
       this.logged = logged;
@@ -494,17 +482,11 @@ public final class Revisions {
 
   private void propose(
       Task task, Command.Alert revision, WindowFetch.Finding finding, List<SiteId> countedRemoved) {
-    Proposal next = new Proposal(revision, finding, countedRemoved);
-    // One that seemed lost may be in the log, which would take this too if it hears a further site.
-    Proposal made =
-        task.proposal != null && task.proposal.saysAsMuchAs(next) ? task.proposal : next;
-    task.proposal = made;
-    if (!made.finding().isTooLarge()) {
-      CountedParts.forRecord(made.revision(), made.finding().counted())
-          .forEach(environment.proposer()::propose);
+    if (!finding.isTooLarge()) {
+      CountedParts.forRecord(revision, finding.counted()).forEach(environment.proposer()::propose);
     }
     task.ticket =
-        environment.propose(made.revision(), task.window.member.rule(), made.countedRemoved());
+        environment.revise(task.offset, revision, task.window.member.rule(), countedRemoved);
   }
 
   /** These sites have no event in the window. */

@@ -14,6 +14,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -48,12 +49,18 @@ public record ShardEnvironment(
    * window, and the log refuses it if a site has been added that this owner does not know.
    */
   public AlertProposer.Ticket propose(Command.Alert alert, Rule rule, long readPosition) {
-    return propose(alert, rule, List.of(), readPosition);
+    return propose(
+        alert, rule, List.of(), alert.unheard().isEmpty() ? AlertProposer.UNFENCED : readPosition);
   }
 
-  /** The same for a revision that counts the events of these removed sites. */
-  public AlertProposer.Ticket propose(Command.Alert alert, Rule rule, List<SiteId> counted) {
-    return propose(alert, rule, counted, AlertProposer.UNFENCED);
+  /**
+   * The same for a revision that counts the events of these removed sites. The log refuses it if
+   * another has replaced the record at this offset, since it might then say nothing new.
+   */
+  public AlertProposer.Ticket revise(
+      long offset, Command.Alert revision, Rule rule, List<SiteId> counted) {
+    boolean isChecked = alertLog.catalog().level().allows(FeatureLevel.V15);
+    return propose(revision, rule, counted, isChecked ? offset : AlertProposer.UNFENCED);
   }
 
   private AlertProposer.Ticket propose(
@@ -67,7 +74,7 @@ public record ShardEnvironment(
     return proposer.propose(
         Evidence.trimmed(alert, rule).withUnheard(unheard).withSeats(sites.seats()),
         () -> proposer.outbox().shownBy(alert, rule),
-        alert.unheard().isEmpty() ? AlertProposer.UNFENCED : readPosition);
+        readPosition);
   }
 
   /**

@@ -157,6 +157,22 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
     assertThat(sizes.getMax()).isLessThanOrEqualTo(LinkDecoder.MAX_BATCH);
   }
 
+  /** The probers may call any site silent for a moment, when their connections are new. */
+  @Test
+  void aSiteIsNotGivenUpWhileItWaitsForTheLogToTakeItsLoss() {
+    SiteGateway gateway = newGateway();
+    gateway.follow(view(List.of("c1"), "c1"));
+    SiteId site = new SiteIds(TOPOLOGY).all().get(0);
+    for (long nowMs = 0; nowMs < Timeouts.ALERT_DEADLINE_MS; nowMs += 10) {
+      if (nowMs % 200 == 0) {
+        gateway.fromSite(site, "s0a", "c1", new Message.Incarnation(-5_000, -9_000), nowMs);
+      }
+      gateway.poll(Set.of(), List.of(), nowMs);
+      assertThat(gateway.unreachable()).isEmpty();
+    }
+    assertThat(givenUpAfterMs(List.of("c1"))).isLessThan(Timeouts.ALERT_DEADLINE_MS);
+  }
+
   private SiteGateway newGateway() {
     AlertLogStateMachine log = new AlertLogStateMachine(TOPOLOGY, new InMemoryStore());
     AlertProposer proposer = new AlertProposer(entry -> new CompletableFuture<>());

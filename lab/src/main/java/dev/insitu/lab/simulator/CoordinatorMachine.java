@@ -22,6 +22,7 @@ import dev.insitu.server.runtime.NodeRuntime;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,9 @@ public final class CoordinatorMachine extends Machine implements Workers {
 
   /** While this is set, nothing that it proposes reaches the log. */
   public boolean losesEntries;
+
+  /** Is told of those, so that a test can let them arrive late. */
+  public Consumer<byte[]> onLostEntry = entry -> {};
 
   /** Its shards take no turn before this instant of the simulation, while all else runs on. */
   public long workersStuckUntilMs = Long.MIN_VALUE;
@@ -202,10 +206,13 @@ public final class CoordinatorMachine extends Machine implements Workers {
 
   private AlertProposer newProposer() {
     return new AlertProposer(
-        entry ->
-            losesEntries
-                ? CompletableFuture.failedFuture(new IllegalStateException("the entry was lost"))
-                : log.append(this, foundingAt(world.level, entry)));
+        entry -> {
+          if (losesEntries) {
+            onLostEntry.accept(entry);
+            return CompletableFuture.failedFuture(new IllegalStateException("the entry was lost"));
+          }
+          return log.append(this, foundingAt(world.level, entry));
+        });
   }
 
   /**

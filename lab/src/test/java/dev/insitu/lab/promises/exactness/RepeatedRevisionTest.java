@@ -6,12 +6,20 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import java.util.ArrayList;
+import dev.insitu.lab.simulator.CoordinatorMachine;
+import dev.insitu.protocol.codec.CommandCodec;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RepeatedRevisionTest {
-  /** The first may be in the log after all, which would take a second that hears a further site. */
-  @Test
-  void aRevisionThatSeemsLostIsProposedAgainAsItWas() {
+  /**
+   * The first revision is held up on its way, so the second is made of the same record. It hears a
+   * further site, which has no event of the window.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRevisionThatAnotherHasOvertakenIsRefused(boolean ownerChanges) {
     Stage stage = new Stage(4, Stage.RULES, 1, Plan.ADAPTIVE, null, world -> {});
     List.of("s0", "s3").forEach(stage::cut);
     stage.pass(3_000);
@@ -19,10 +27,22 @@ class RepeatedRevisionTest {
     List.of("s0", "s1", "s2").forEach(site -> stage.call(site, 1, 0.9, nowMs));
     stage.pass(3_000);
 
-    stage.world.coordinators.forEach(machine -> machine.losesEntries = true);
-    for (String site : List.of("s0", "s3")) {
-      stage.heal(site);
-      stage.pass(4_000);
+    List<byte[]> heldUp = new ArrayList<>();
+    for (CoordinatorMachine machine : stage.world.coordinators) {
+      machine.losesEntries = true;
+      machine.onLostEntry = heldUp::add;
+    }
+    stage.heal("s0");
+    stage.pass(4_000);
+    if (ownerChanges) {
+      stage.active().kill();
+    }
+    stage.heal("s3");
+    stage.pass(8_000);
+    List<byte[]> revisions = heldUp.stream().filter(RepeatedRevisionTest::hasRevision).toList();
+    assertThat(revisions).hasSizeGreaterThan(1);
+    for (byte[] entry : revisions) {
+      var unused = stage.world.alertLog.append(stage.active(), entry);
     }
     stage.world.coordinators.forEach(machine -> machine.losesEntries = false);
     stage.pass(15_000);
@@ -30,5 +50,10 @@ class RepeatedRevisionTest {
     assertThat(stage.alerts())
         .map(Command.Alert::unheard)
         .containsExactly(List.of("s0", "s3"), List.of("s3"));
+  }
+
+  private static boolean hasRevision(byte[] entry) {
+    return CommandCodec.decode(entry).stream()
+        .anyMatch(command -> command instanceof Command.Alert alert && alert.revision());
   }
 }
