@@ -22,4 +22,4 @@ The cost is the candidates' room on the disk, for as long as a list stays empty.
   which is about what a reselection gets through. The rule then gets a gap for the windows that reach further back. `CandidatesTest` has that as an expected failure, with a limit of four.
 - So does a site that has not finished after half an hour, or has dropped the first version by then.
 - Candidates are kept only from when the level was raised, so the gap stands until a window after the last event that was saved before that. At first it counted from the raise itself, and a tester (a model) got a month's gap on a cluster without any earlier event.
-- What an archive lacks is known for its whole lane. So a version that has dropped the list gets that gap too, although it has all its events.
+- A version that tests no list any more has all its events, and once got that gap too. The archive now keeps a second instant for such rules. One that has dropped only some of its lists still goes by the first.

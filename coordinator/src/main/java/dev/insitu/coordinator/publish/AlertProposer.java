@@ -223,7 +223,12 @@ public final class AlertProposer implements Proposer {
 
   private static byte[] encode(List<Proposal> proposals, Outbox.Taken taken) {
     List<Command> commands = new ArrayList<>(taken.commands());
-    long fence = proposals.stream().filter(it -> !it.isRevision()).mapToLong(Proposal::readPosition).min().orElse(UNFENCED);
+    long fence =
+        proposals.stream()
+            .filter(it -> !it.isRevision())
+            .mapToLong(Proposal::readPosition)
+            .min()
+            .orElse(UNFENCED);
     if (fence != UNFENCED) {
       commands.add(new Command.Fence(fence));
     }

@@ -9,7 +9,8 @@ public interface Proposer {
   AlertProposer.Ticket propose(Command command);
 
   /**
-   * The same for one that tells of some keys' events, as the log had them up to a position. That of a revision is the offset of the record that it replaces.
+   * The same for one that tells of some keys' events, as the log had them up to a position. That of
+   * a revision is the offset of the record that it replaces.
    */
   AlertProposer.Ticket propose(Command command, Supplier<Outbox.Shown> shown, long readPosition);
 

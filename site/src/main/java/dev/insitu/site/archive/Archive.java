@@ -66,6 +66,10 @@ public final class Archive implements Heir {
   private long resumeSeq;
   private long keptFromMs = Time.MIN_TIME;
   private long newestMs = Time.MIN_TIME;
+
+  /** If it is before {@code keptFromMs}, all that lacks since was brought in by a list. */
+  private long listlessFromMs = Time.MAX_TIME;
+
   private int mostRowBytes;
   private @Nullable Reselection reselection;
   private @Nullable Candidates candidates;
@@ -122,6 +126,7 @@ public final class Archive implements Heir {
     int flags = in.hasMore() ? in.readVarInt() : 0;
     keepsLookedUp = (flags & 1) != 0;
     candidates = (flags & 2) == 0 ? null : Candidates.read(in, owner.store, id, unwritten);
+    listlessFromMs = (flags & 4) == 0 ? Time.MAX_TIME : in.readSignedLong();
     reselection = in.hasMore() ? Reselection.read(in) : null;
     owner.store.scan(
         ofDates,
@@ -145,9 +150,15 @@ public final class Archive implements Heir {
             leaptMs,
             agreedSeq)
         .forEach(out::writeSignedLong);
-    out.writeVarLong((keepsLookedUp ? 1 : 0) + (candidates == null ? 0 : 2));
+    out.writeVarLong(
+        (keepsLookedUp ? 1 : 0)
+            + (candidates == null ? 0 : 2)
+            + (listlessFromMs < keptFromMs ? 4 : 0));
     if (candidates != null) {
       candidates.write(out);
+    }
+    if (listlessFromMs < keptFromMs) {
+      out.writeSignedLong(listlessFromMs);
     }
     if (reselection != null) {
       reselection.write(out);
@@ -350,6 +361,7 @@ public final class Archive implements Heir {
       boolean brought = rows().selection.widenedByFilling(work.lists()).isPresent();
       firstSeq = Math.min(firstSeq, source.firstSeq);
       keptFromMs = Math.min(keptFromMs, brought ? allFromMs : selectedFromMs);
+      listlessFromMs = canGoOn ? source.listlessFromMs() : Time.MAX_TIME;
       oldestMs = Time.MIN_TIME;
       if (candidates != null) {
         candidates.firstSeq = Math.min(candidates.firstSeq, firstSeq);
@@ -405,6 +417,7 @@ public final class Archive implements Heir {
     long agedFromMs = agedFromMs(ArchivedRows.savedAtMs(row));
     if (agedFromMs < floorMs) {
       keptFromMs = Math.max(keptFromMs, floorMs + 2 * Time.EARLIEST_MS);
+      listlessFromMs = Math.max(listlessFromMs, floorMs + 2 * Time.EARLIEST_MS);
     }
     if (agedFromMs >= floorMs || deletions-- == 0) {
       oldestMs = agedFromMs;
@@ -479,6 +492,11 @@ public final class Archive implements Heir {
   /** No selected event from this instant on is missing. */
   long keptFromMs() {
     return keptFromMs;
+  }
+
+  /** The same for the events of a rule that tests no list. */
+  long listlessFromMs() {
+    return Math.min(listlessFromMs, keptFromMs);
   }
 
   long newestMs() {

@@ -6,6 +6,7 @@ import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Lateness;
+import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.site.store.EventStore;
@@ -256,9 +257,16 @@ public final class ArchivedEvents implements LaneEvents {
 
   @Override
   public long keptFromMs() {
-    return archive.keptFromMs() - 2 * Time.EARLIEST_MS < countsFromMs
-        ? Time.MIN_TIME
-        : archive.keptFromMs();
+    return ifCounted(archive.keptFromMs());
+  }
+
+  @Override
+  public long keptFromMs(Rule rule) {
+    return ifCounted(rule.lists().isEmpty() ? archive.listlessFromMs() : archive.keptFromMs());
+  }
+
+  private long ifCounted(long keptFromMs) {
+    return keptFromMs - 2 * Time.EARLIEST_MS < countsFromMs ? Time.MIN_TIME : keptFromMs;
   }
 
   @Override

@@ -542,7 +542,7 @@ public final class LaneCache {
     boolean swept =
         neededMs < sweptBeforeMs
             && store.oldestSavedAfter(neededMs - 2 * Time.EARLIEST_MS) < sweptBeforeMs;
-    long fromMs = Math.max(store.keptFromMs(), swept ? sweptBeforeMs : Time.MIN_TIME);
+    long fromMs = Math.max(store.keptFromMs(rule.rule()), swept ? sweptBeforeMs : Time.MIN_TIME);
     return neededMs < fromMs ? fromMs : Time.MIN_TIME;
   }
 

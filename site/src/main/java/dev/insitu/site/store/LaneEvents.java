@@ -2,6 +2,7 @@ package dev.insitu.site.store;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.Rule;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -58,6 +59,11 @@ public interface LaneEvents {
 
   /** See {@link EventStore#keptFromMs}. */
   long keptFromMs();
+
+  /** The same for the events that one of the lane's rules reads. */
+  default long keptFromMs(Rule rule) {
+    return keptFromMs();
+  }
 
   /** No event that was saved after this instant is older than the one returned. */
   long oldestSavedAfter(long timeMs);

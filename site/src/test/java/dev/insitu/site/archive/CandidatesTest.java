@@ -62,6 +62,13 @@ class CandidatesTest {
   }
 
   @Test
+  void aRuleWithoutTheListLacksNothingForTheCandidatesThatWereDropped() {
+    assertThat(fillAfterTenDays(4, 0).keptFromMs()).isGreaterThan(5 * DAY_MS);
+
+    assertThat(open(4, List.of("hot")).listlessFromMs()).isEqualTo(Time.MIN_TIME);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "An empty list must not fill the disk with candidates.",
       withExceptions = KnownBug.class)

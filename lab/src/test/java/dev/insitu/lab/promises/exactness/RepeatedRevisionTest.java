@@ -3,12 +3,12 @@ package dev.insitu.lab.promises.exactness;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.message.Command;
-import java.util.List;
-import java.util.ArrayList;
 import dev.insitu.lab.simulator.CoordinatorMachine;
+import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
