@@ -119,7 +119,7 @@ public final class AlertLogStateMachine {
     gaps = add(new GapHandler(maps, records, catalog, sites, settled));
     losses = add(new LossHandler(maps, records, catalog, settled, gaps, this::appliedIndex));
     pending = add(new PendingRows(store));
-    sent = new SentLog(store, records, catalog, settled, this::appliedIndex);
+    sent = new SentLog(store, maps, records, catalog, settled, this::appliedIndex);
     alerts =
         add(
             new AlertHandler(

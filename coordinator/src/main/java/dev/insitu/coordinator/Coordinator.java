@@ -13,6 +13,7 @@ import dev.insitu.coordinator.liveness.LivenessTracker;
 import dev.insitu.coordinator.publish.AlertDetour;
 import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.coordinator.query.QueryClient;
+import dev.insitu.coordinator.sent.SentFetcher;
 import dev.insitu.coordinator.work.MemoryBudget;
 import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.coordinator.work.ShardStats;
@@ -67,6 +68,7 @@ public final class Coordinator {
   private final CatalogBootstrap bootstrap;
   private final QueryClient queryClient;
   private final AlertDetour detour;
+  private final SentFetcher fetcher;
 
   private Pipeline pipeline;
   private SiteList siteList;
@@ -107,6 +109,7 @@ public final class Coordinator {
     bootstrap = new CatalogBootstrap(node, topology, script, plan, alertLog, proposer, signer);
     queryClient = new QueryClient(this::send);
     detour = new AlertDetour(proposer, network);
+    fetcher = new SentFetcher(node, topology, alertLog.sent(), network, workers::execute);
     view = liveness.view();
     pipeline = newPipeline(topology, view);
   }
@@ -128,6 +131,7 @@ public final class Coordinator {
   public void useTestLimits(PieceLimits lower, Consumer<KeySnapshot> onEvaluated) {
     audit = onEvaluated;
     limits = lower;
+    fetcher.setLimits(lower);
     pipeline = newPipeline(topology, view);
   }
 
@@ -172,6 +176,11 @@ public final class Coordinator {
   /** The shards of which it has nothing to load or to copy. */
   public long heldShards() {
     return pipeline.heldShards();
+  }
+
+  /** The voter of the alert log that needs none of the sites' events now, if there is one. */
+  public Optional<String> sparedVoter() {
+    return view.sparedVoter(topology);
   }
 
   /** For a simulation's audit. */
@@ -281,7 +290,7 @@ public final class Coordinator {
         && message instanceof Message.Envelope envelope
         && envelope.body().hasDetouredAlerts()) {
       detour.receive(envelope.body().getDetouredAlerts(), nowMs);
-    } else {
+    } else if (!fetcher.receive(from, message, liveness.isFit())) {
       pipeline.receive(from, message, nowMs);
     }
   }
@@ -312,6 +321,7 @@ public final class Coordinator {
     queryClient.poll(view.assignment(), knowsWhoIsHeard(view, nowMs), nowMs);
     receiveFromSelf(nowMs);
     pipeline.advance(timeConfirmed, alertLatencies, nowMs);
+    fetcher.poll(view, pipeline.isSettled(), nowMs);
     receiveFromSelf(nowMs);
     if (liveness.isFit()) {
       listing.poll(nowMs);

@@ -322,6 +322,10 @@ final class Member {
     }
   }
 
+  void spare(Optional<String> name) {
+    raft.ifPresent(node -> node.spare(name));
+  }
+
   boolean hasLaggard() {
     return raft.filter(RaftNode::hasLaggard).isPresent();
   }

@@ -174,6 +174,11 @@ public final class RaftLog implements ReplicatedLog {
   }
 
   @Override
+  public void spare(Optional<String> name) {
+    Optional.ofNullable(member).ifPresent(running -> running.spare(name));
+  }
+
+  @Override
   public long term() {
     return Optional.ofNullable(member).map(Member::term).orElse(0L);
   }

@@ -76,6 +76,12 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Of members whose logs are equally complete, one with the highest rank stands for election. */
   default void setRank(Rank rank) {}
 
+  /**
+   * Names the one of three members that has no use for the sites' events. While this member leads,
+   * that one gets {@linkplain dev.insitu.protocol.codec.Abridging abridged} entries if it can.
+   */
+  default void spare(Optional<String> member) {}
+
   /** Rises with every election. It is 0 while this member is out of service, or has no vote. */
   long term();
 

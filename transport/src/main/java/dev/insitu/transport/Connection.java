@@ -73,7 +73,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
   private boolean toldOfOldBuild;
 
   // Made on first use, since most links are spares and these hold adaptive models.
-  private final LinkContext linkContext = new LinkContext();
+  private final LinkContext linkContext = new LinkContext(true);
   private @Nullable LinkEncoder encoder;
 
   /** The message that the encoder is at. A standby's feed counts as one kind, whatever it holds. */

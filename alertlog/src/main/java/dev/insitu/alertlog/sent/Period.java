@@ -13,6 +13,10 @@ public record Period(int bits, long number) implements Comparable<Period> {
   /** About nine minutes, for those of late streams. A live window then meets only a few. */
   static final int LATE_BITS = 19;
 
+  static boolean isOfShortWindows(int bits) {
+    return bits == SHORT_BITS || bits == LATE_BITS;
+  }
+
   static Period at(int bits, long timeMs) {
     return new Period(bits, timeMs >> bits);
   }

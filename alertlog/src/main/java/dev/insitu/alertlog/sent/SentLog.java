@@ -11,6 +11,7 @@ import dev.insitu.alertlog.store.KeyValueStore;
 import dev.insitu.alertlog.store.KeyValueStore.Batch;
 import dev.insitu.alertlog.store.Rows;
 import dev.insitu.alertlog.store.StateHandler;
+import dev.insitu.alertlog.store.StateMaps;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -23,6 +24,7 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,6 +45,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A {@link Block} becomes a few rows for each of its sites and {@link Period}s. Writing reads
  * nothing, and a site's rows are read only while it is unheard.
+ *
+ * <p>A replica may get only the {@link Command.Outline} of a block. It then has {@link
+ * UnfetchedEvents}, until {@link SentPages} bring them. So the replicas' rows differ, and no
+ * command's outcome depends on those of an abridgeable block.
  */
 public final class SentLog implements StateHandler {
   private static final long LONGEST_SHORT_WINDOW_MS = Time.SURE_WINDOW_MS;
@@ -83,6 +89,9 @@ public final class SentLog implements StateHandler {
 
   public final SentIndex index = new SentIndex(this);
   public final Overlaps overlaps;
+  public final UnfetchedEvents unfetched;
+  public final SentPages pages;
+  public final LeftOutSites leftOut = new LeftOutSites();
   private final Format8Rows format8;
   private final PushedSlots pushedSlots;
   private final LateKeyings late;
@@ -110,6 +119,7 @@ public final class SentLog implements StateHandler {
 
   public SentLog(
       KeyValueStore store,
+      StateMaps maps,
       RecordLog records,
       CatalogState catalog,
       SettledBeats settled,
@@ -119,6 +129,8 @@ public final class SentLog implements StateHandler {
     this.catalog = catalog;
     this.appliedIndex = appliedIndex;
     this.pushedSlots = new PushedSlots(catalog);
+    this.unfetched = new UnfetchedEvents(maps);
+    this.pages = new SentPages(this, store);
     this.late = new LateKeyings(catalog);
     this.overlaps = new Overlaps(catalog);
     this.format8 = new Format8Rows(store, records, catalog, overlaps, this::noteWritten);
@@ -127,6 +139,7 @@ public final class SentLog implements StateHandler {
   @Override
   public void register(CommandRouter router) {
     router.on(Block.class, this::add);
+    router.on(Command.Outline.class, this::addOutline);
     router.on(Command.Fence.class, this::setFence);
     router.on(Command.Sent.class, format8::add);
     router.on(Command.Known.class, format8::add);
@@ -177,12 +190,16 @@ public final class SentLog implements StateHandler {
 
   /**
    * Whether a site that the alert leaves out has an event in its window, of which its owner did not
-   * know when it had read up to a position. The owner must then evaluate the window again.
+   * know when it had read up to a position. The owner must then evaluate the window again. In an
+   * abridgeable block, any event of the site counts.
    */
   public boolean contradicts(Command.Alert alert, Rule rule, long readPosition) {
     long firstMs = alert.endMs() - rule.withinMs() + 1;
     for (String site : alert.unheard()) {
-      if (hasBlockAfter(site, readPosition)) {
+      leftOut.note(site);
+      if (unfetched.lastAbridgeable(site) > readPosition) {
+        return true;
+      } else if (hasBlockAfter(site, readPosition)) {
         Keying keying = new Keying(rule.stream(), rule.key());
         for (Period period : periodsFrom(firstMs)) {
           if (!scan(
@@ -200,6 +217,14 @@ public final class SentLog implements StateHandler {
   /** Those that have rows, and are not over before this instant. */
   public Set<Period> periodsFrom(long timeMs) {
     return periods.tailSet(Period.at(0, timeMs));
+  }
+
+  /** Those that abridgeable blocks may have rows in. */
+  List<Period> periodsInRowOrder() {
+    return periods.stream()
+        .filter(period -> Period.isOfShortWindows(period.bits()))
+        .sorted(Comparator.comparingInt(Period::bits).thenComparingLong(Period::number))
+        .toList();
   }
 
   void forEachRow(Shelf shelf, Consumer<Row> action) {
@@ -239,9 +264,9 @@ public final class SentLog implements StateHandler {
   }
 
   private void add(Batch batch, Block block) {
-
     Map<Shelf, Block> parts = new LinkedHashMap<>();
-    Function<Shelf, Block> blank = unused -> Block.growing(block.beat(), block.keptLong());
+    Function<Shelf, Block> blank =
+        unused -> likeWith(block, new ArrayList<>(1), new ArrayList<>(0));
     for (SentEvent sent : block.events()) {
       int bits = bitsOf(block, late.include(sent));
       Shelf shelf = new Shelf(Period.at(bits, sent.event().time()), sent.event().site());
@@ -259,19 +284,37 @@ public final class SentLog implements StateHandler {
     follower.ifPresent(it -> it.onBlock(position, block));
     parts.forEach(
         (shelf, part) -> {
-          int size = Math.max(part.events().size(), part.marks().size());
-          for (int first = 0; first < size; first += EVENTS_PER_ROW) {
-            Block piece = blank.apply(shelf);
-            piece.events().addAll(rowFrom(first, part.events()));
-            piece.marks().addAll(rowFrom(first, part.marks()));
-            byte[] key = rowOf(shelf, position);
-            Row row = new Row(first == 0 ? key : Rows.of(key, first), piece, false);
-            batch.put(MARKS, row.key, CommandCodec.encode(List.of(piece)));
-            noteWritten(shelf, row);
-          }
+          putRows(batch, shelf, position, part);
           lastPositions.put(shelf.site(), position);
+          if (block.isAbridgeable()) {
+            unfetched.addWhole(batch, position, shelf.site());
+          }
         });
     savePosition(batch);
+  }
+
+  private void addOutline(Batch batch, Command.Outline outline) {
+    position++;
+    follower.ifPresent(it -> it.onBlock(position, Block.EMPTY));
+    unfetched.add(batch, position, outline);
+    outline.sites().forEach(site -> lastPositions.put(site, position));
+    savePosition(batch);
+  }
+
+  /** Call {@link #indexWritten} once the store has them. */
+  void putRows(Batch batch, Shelf shelf, long itsPosition, Block part) {
+    byte[] key = rowOf(shelf, itsPosition);
+    int size = Math.max(part.events().size(), part.marks().size());
+    for (int first = 0; first < size; first += EVENTS_PER_ROW) {
+      Block piece = likeWith(part, rowFrom(first, part.events()), rowFrom(first, part.marks()));
+      Row row = new Row(first == 0 ? key : Rows.of(key, first), piece, false);
+      batch.put(MARKS, row.key, CommandCodec.encode(List.of(piece)));
+      noteWritten(shelf, row);
+    }
+  }
+
+  private static Block likeWith(Block block, List<SentEvent> events, List<Mark> marks) {
+    return new Block(block.beat(), block.keptLong(), events, marks, block.isAbridgeable());
   }
 
   private static int bitsOf(Block block, boolean isLate) {
@@ -298,6 +341,17 @@ public final class SentLog implements StateHandler {
 
   @Override
   public void onCommandWritten() {
+    indexWritten();
+    readablePosition = position;
+    format8.onCommandWritten();
+  }
+
+  @Override
+  public void onEntryWritten() {
+    pages.writeArrived();
+  }
+
+  void indexWritten() {
     for (Map.Entry<Shelf, Row> row : written) {
       if (periods.add(row.getKey().period())) {
         index.onNewPeriod();
@@ -305,8 +359,6 @@ public final class SentLog implements StateHandler {
       index.onWritten(row.getKey(), row.getValue());
     }
     written.clear();
-    readablePosition = position;
-    format8.onCommandWritten();
   }
 
   @Override
@@ -325,6 +377,8 @@ public final class SentLog implements StateHandler {
     periods = found;
     index.clear();
     readablePosition = position;
+    pages.onLoaded();
+    unfetched.onLoaded();
     follower.ifPresent(it -> it.onLoaded(position));
   }
 
@@ -363,6 +417,7 @@ public final class SentLog implements StateHandler {
         }
       }
     }
+    unfetched.expire(batch, horizonMs - Math.min(longestMs, LONGEST_SHORT_WINDOW_MS));
     format8.expire(batch, horizonMs - longestMs);
     index.dropUnused(periods);
     pushedSlots.age(usualMs, Math.min(longestMs, LONGEST_SHORT_WINDOW_MS));
@@ -376,7 +431,7 @@ public final class SentLog implements StateHandler {
     return Rows.of(PREFIX, period.bits(), period.number() + 1);
   }
 
-  private static byte[] rowOf(Shelf shelf, long position) {
+  static byte[] rowOf(Shelf shelf, long position) {
     ByteWriter row = new ByteWriter();
     byte[] start = startOf(shelf.period());
     row.writeRaw(start, 0, start.length);
@@ -384,7 +439,12 @@ public final class SentLog implements StateHandler {
     return Rows.of(row.toByteArray(), position);
   }
 
-  private static Block decode(byte[] value) {
+  /** A block's further rows on a shelf have one more number. */
+  static long positionOf(byte[] row, boolean isFirstOfBlock) {
+    return Rows.number(row, isFirstOfBlock ? 1 : 2);
+  }
+
+  static Block decode(byte[] value) {
     return (Block) CommandCodec.decode(value).get(0);
   }
 }

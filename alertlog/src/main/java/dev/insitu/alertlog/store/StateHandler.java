@@ -4,7 +4,8 @@ import dev.insitu.alertlog.store.KeyValueStore.Batch;
 
 /**
  * Keeps one kind of the alert log's state, and applies the commands that change it. The thread that
- * applies the log makes all of these calls. What they write must follow from the log alone.
+ * applies the log makes all of these calls. What they write must follow from this replica's log
+ * alone, but for the events that the {@code SentLog} fetches.
  */
 public interface StateHandler {
   /** Names the commands that it applies. */

@@ -217,6 +217,10 @@ public final class ShardDispatcher {
     return sites.all().stream().mapToLong(site -> site.changedMs).reduce(Time.MIN_TIME, Math::max);
   }
 
+  public List<SiteStream> slowSites() {
+    return slow;
+  }
+
   /** When some site was last slow, so that its own keys waited for it. */
   public long slowMs() {
     return slowMs;

@@ -13,11 +13,14 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.protocol.message.SentCommands.SentEvent;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +40,12 @@ public final class AbsentKeyScan {
 
   /** In a standby, the beat before which it has been fed all of a site, and the owner is done. */
   private final Map<String, Long> followedBeats = new HashMap<>();
+
+  /** The absent sites of which this coordinator has yet to fetch events. */
+  private final List<SiteId> awaited = new ArrayList<>(0);
+
+  /** The sites that have been among those. */
+  private final Set<String> fetched = new HashSet<>(0);
 
   /** Each lists the rows of one chunk, or opens the keys of one row. */
   private final Deque<Runnable> steps = new ArrayDeque<>();
@@ -64,19 +73,31 @@ public final class AbsentKeyScan {
 
   public void restart(List<SiteId> absent) {
     steps.clear();
+    awaited.clear();
     for (SiteId site : absent) {
-      for (LaneState lane : lanes) {
-        if (lane.lane().covers(site.name())) {
-          log.periodsFrom(lane.context().horizonMs() - lane.lane().withinMs())
-              .forEach(
-                  period -> steps.add(() -> list(lane, new SentLog.Shelf(period, site.name()))));
-        }
+      if (!tryToList(site)) {
+        awaited.add(site);
+        fetched.add(site.name());
       }
     }
   }
 
+  private boolean tryToList(SiteId site) {
+    if (!log.unfetched.rangesOf(site.name()).isEmpty()) {
+      log.leftOut.note(site.name());
+      return false;
+    }
+    for (LaneState lane : lanes) {
+      if (lane.lane().covers(site.name())) {
+        log.periodsFrom(lane.context().horizonMs() - lane.lane().withinMs())
+            .forEach(period -> steps.add(() -> list(lane, new SentLog.Shelf(period, site.name()))));
+      }
+    }
+    return true;
+  }
+
   public boolean isDone() {
-    return steps.isEmpty();
+    return steps.isEmpty() && awaited.isEmpty();
   }
 
   /**
@@ -84,7 +105,8 @@ public final class AbsentKeyScan {
    */
   public boolean advance(KeyCoverage coverage, MemoryBudget memory) {
     double fitting = SHARE_FOR_LOOKUPS * memory.bytes() / Shards.COUNT / HeapUse.OPEN_KEY_BYTES;
-    if (isDone() || coverage.lookupsUnderWay() >= Math.max(LEAST_LOOKUPS, fitting)) {
+    awaited.removeIf(this::tryToList);
+    if (steps.isEmpty() || coverage.lookupsUnderWay() >= Math.max(LEAST_LOOKUPS, fitting)) {
       return false;
     }
     steps.remove().run();
@@ -92,11 +114,13 @@ public final class AbsentKeyScan {
   }
 
   private void list(LaneState lane, SentLog.Shelf shelf) {
+    // While the site's events were missing, keys that others spoke of were weighed without them.
+    long earlierBeats =
+        fetched.contains(shelf.site()) ? lane.lane().withinMs() / lane.context().beatMs() + 1 : 0;
     long sinceBeat = followedBeats.getOrDefault(shelf.site(), beatOf(start, shelf.site()));
-
     SentIndex.Chunk chunk = log.index.chunkOf(shelf, lane.unheardEvents().keying);
     chunk.placesOf(shard, 0, chunk.readTags(shard, 0, tag -> {}), tag -> true).stream()
-        .filter(place -> place.beat >= sinceBeat)
+        .filter(place -> place.beat + earlierBeats >= sinceBeat)
         .forEach(place -> steps.addFirst(() -> reopen(lane, log.read(place.row))));
   }
 

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
+import dev.insitu.protocol.cluster.Topology;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -34,5 +36,17 @@ public record ClusterView(
    */
   public Assignment work() {
     return isStandby() ? standby : assignment;
+  }
+
+  /** Of three teams, the voter of the one that is neither active nor the standby. */
+  public Optional<String> sparedVoter(Topology topology) {
+    int active = assignment.activeLocation();
+    int second = standby.activeLocation();
+    return topology.teams().size() == 3
+            && assignment.isServing()
+            && standby.isServing()
+            && active != second
+        ? Optional.of(topology.teams().get(3 - active - second).members().get(0))
+        : Optional.empty();
   }
 }

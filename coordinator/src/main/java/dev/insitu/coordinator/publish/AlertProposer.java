@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.publish;
 
 import dev.insitu.alertlog.store.CommandRouter;
+import dev.insitu.protocol.codec.Abridging;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.PendingWindow;
@@ -288,10 +289,14 @@ public final class AlertProposer implements Proposer {
 
   /**
    * Call it after the state machine has applied any entry. An entry is recognized by its bytes,
-   * which saves sending an id between coordinators.
+   * which saves sending an id between coordinators. It may have been abridged on its way.
    */
   public void onApplied(byte[] entry) {
-    finish(sent -> Arrays.equals(sent.bytes, entry), true);
+    finish(
+        Abridging.isAbridged(entry)
+            ? sent -> Abridging.printOf(sent.bytes).equals(Abridging.printOf(entry))
+            : sent -> Arrays.equals(sent.bytes, entry),
+        true);
   }
 
   /** Call it after the state machine has loaded a snapshot, which may cover entries in flight. */

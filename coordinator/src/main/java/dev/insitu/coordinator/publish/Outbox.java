@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -148,9 +149,21 @@ public final class Outbox {
   private final List<Part> gathering = new ArrayList<>();
   private final Deque<Part> due = new ArrayDeque<>();
 
+  private int leastAbridgeable = Integer.MAX_VALUE;
+  private Set<String> leftOutSites = Set.of();
   private long bytes;
   private long bytesInFlight;
   private long bytesGathered;
+
+  /**
+   * Lets an entry's events go in an abridgeable block, if there are so many. The log refuses an
+   * alert that leaves out a site of such a block, unless its owner had read that. So the sites that
+   * alerts may leave out stay in ordinary blocks.
+   */
+  public synchronized void setAbridgeable(int leastEvents, Set<String> leftOut) {
+    leastAbridgeable = leastEvents;
+    leftOutSites = leftOut;
+  }
 
   /** A flood is cut up, so that each of its parts fits an entry. */
   public synchronized void add(Part part) {
@@ -356,15 +369,30 @@ public final class Outbox {
         .filter(part -> part.state != State.LOGGED);
   }
 
-  /** One block for the parts that are kept long, and one for the others. */
-  private static List<Command> commandsFor(List<Part> parts) {
+  /** The abridgeable block comes first, then the other short-lived parts, and those kept long. */
+  private List<Command> commandsFor(List<Part> parts) {
     long beat = parts.stream().mapToLong(part -> part.block.beat()).max().orElse(0);
-    List<Block> blocks = List.of(Block.growing(beat, false), Block.growing(beat, true));
+    Block abridgeable = Block.abridgeable(beat, new ArrayList<>());
+    Block usual = Block.growing(beat, false);
+    Block keptLong = Block.growing(beat, true);
+    boolean hasEnough =
+        parts.stream().filter(this::isAbridgeable).mapToInt(part -> part.block.size()).sum()
+            >= leastAbridgeable;
     for (Part part : parts) {
-      Block block = blocks.get(part.block.keptLong() ? 1 : 0);
-      block.events().addAll(part.block.events());
-      block.marks().addAll(part.block.marks());
+      Block own = part.block.keptLong() ? keptLong : usual;
+      (hasEnough && isAbridgeable(part) ? abridgeable : own).events().addAll(part.block.events());
+      own.marks().addAll(part.block.marks());
     }
-    return blocks.stream().filter(block -> block.size() > 0).map(Command.class::cast).toList();
+    return Stream.of(abridgeable, usual, keptLong)
+        .filter(block -> block.size() > 0)
+        .map(Command.class::cast)
+        .toList();
+  }
+
+  /** Huge events are not, so that a page of them stays small when they are fetched. */
+  private boolean isAbridgeable(Part part) {
+    return !part.block.keptLong()
+        && part.bytes <= ENTRY_BYTES
+        && !leftOutSites.contains(part.site.name());
   }
 }

@@ -63,6 +63,9 @@ public final class UnheardEvents {
   /** By site, the beat of the last stand-in that may be holding a window. */
   private final Map<String, Long> standInBeats = new HashMap<>(0);
 
+  /** The sites whose events this log has lacked when they were asked for, from an instant on. */
+  private final Map<String, Long> missedFromMs = new HashMap<>(0);
+
   private @Nullable KeyTrace lastTrace;
   private final IndexView view;
 
@@ -94,9 +97,12 @@ public final class UnheardEvents {
     }
   }
 
-  /** Returns true once when stand-ins that may have held windows no longer do. */
+  /** Returns true once when stand-ins or missing events that may have held windows no longer do. */
   public boolean takeLapse() {
-    return standInBeats.entrySet().removeIf(it -> hasLoggedAll(it.getKey(), it.getValue()));
+    boolean haveCome =
+        missedFromMs.entrySet().removeIf(it -> !log.unfetched.reach(it.getKey(), it.getValue()));
+    return standInBeats.entrySet().removeIf(it -> hasLoggedAll(it.getKey(), it.getValue()))
+        || haveCome;
   }
 
   /** Whether the log has all that the site had sent by a beat, as no checkpoint passes the rest. */
@@ -109,6 +115,7 @@ public final class UnheardEvents {
   /** What the state and the log together know of a key in a span. */
   public KeySnapshot snapshot(KeyState state, LaneRule rule, Span span, EvaluationContext context) {
     long position = log.position();
+    boolean missesEvents = missesEvents(rule, span, context);
     KeyTrace trace = traceOf(state.key, span, context);
     List<PushedEvent> recovered =
         trace == null ? List.of() : lacking(trace, state, rule, span, context);
@@ -118,7 +125,22 @@ public final class UnheardEvents {
         trace == null
             ? List.of()
             : marksOf(trace, rule, span, context, mark -> isRefuted(mark, trace, known, span));
-    return known.withMarks(marks, position).waitingForAll(waitsForAllSites(rule, span, context));
+    return known
+        .withMarks(marks, position)
+        .waitingForAll(missesEvents || waitsForAllSites(rule, span, context));
+  }
+
+  /** Whether this log has yet to fetch events that an unheard site may have sent in the span. */
+  private boolean missesEvents(LaneRule rule, Span span, EvaluationContext context) {
+    boolean misses = false;
+    for (SiteId site : context.unheard()) {
+      if (log.unfetched.reach(site.name(), span.firstMs()) && rule.rule().covers(site.name())) {
+        missedFromMs.merge(site.name(), span.firstMs(), Math::max);
+        log.leftOut.note(site.name());
+        misses = true;
+      }
+    }
+    return misses;
   }
 
   /**
@@ -144,12 +166,14 @@ public final class UnheardEvents {
 
   /**
    * Whether no alert on these events may leave out a site. That is also so if an unheard site has
-   * sent events among them whose keys nothing tells: a coordinator had no room for them, or 0.1.0
-   * had marked them before the rule came.
+   * sent events among them whose keys nothing tells: a coordinator had no room for them, this one
+   * has yet to fetch them, or 0.1.0 had marked them before the rule came.
    */
   public boolean waitsForAllSites(LaneRule rule, Span span, EvaluationContext context) {
     if (rule.rule().waitsForAllSites() || context.unheard().isEmpty()) {
       return rule.rule().waitsForAllSites();
+    } else if (missesEvents(rule, span, context)) {
+      return true;
     }
     follow(context.unheard(), span.firstMs());
     for (SentIndex.StandIn standIn : view.ofAnyKey()) {

@@ -3,10 +3,12 @@ package dev.insitu.lab.client;
 import dev.insitu.protocol.codec.link.KindBytes;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CopyPiece;
+import dev.insitu.protocol.proto.SentAnswer;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** The bytes that crossed between places in some span, and the payloads among them by kind. */
 public record WireBytes(
@@ -46,8 +48,10 @@ public record WireBytes(
 
   private static boolean isBetweenLocations(String kind) {
     return kind.startsWith(KindBytes.OF_LOG)
-        || kind.equals(Message.Fed.class.getSimpleName())
-        || kind.equals(CopyPiece.class.getSimpleName());
+        || Stream.concat(
+                Stream.of(Message.Fed.class, SentAnswer.class, CopyPiece.class),
+                Stream.of(Message.OfLog.class.getPermittedSubclasses()))
+            .anyMatch(type -> type.getSimpleName().equals(kind));
   }
 
   private double per1000(long bytes) {

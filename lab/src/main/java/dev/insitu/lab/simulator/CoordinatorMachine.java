@@ -135,7 +135,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
     if (world.audit == null) {
       applyOrFail(index, entry);
     } else {
-      world.audit.apply(this, (int) index, entry, () -> applyOrFail(index, entry));
+      world.audit.apply(this, (int) index, log.wholeEntry(index), () -> applyOrFail(index, entry));
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.protocol.codec.Abridging;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.coding.RangeDecoder;
 import dev.insitu.protocol.codec.coding.RangeEncoder;
@@ -12,6 +13,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToIntFunction;
 
 /**
@@ -67,6 +69,9 @@ final class LogTrafficModel {
 
     long answeredMs = appendedMs;
 
+    /** Whether the last append had waited for its own commit. */
+    boolean knowsCommit;
+
     void sendHeartbeat() {
       toFollower.sendFields();
       if (timeline.nowMs() - answeredMs >= LogSettings.Profile.WIDE.answerLastsMs()) {
@@ -87,6 +92,7 @@ final class LogTrafficModel {
       this.bytes = bytes;
       List<Command> commands = CommandCodec.decode(bytes);
       add("Alert", commands, command -> command instanceof Command.Published ? 1 : 0);
+      add("Outline", commands, command -> command instanceof Command.Outline ? 1 : 0);
       add(
           "Pending",
           commands,
@@ -136,17 +142,22 @@ final class LogTrafficModel {
   }
 
   /** The leader takes an entry from this voter, which may be itself. */
-  void append(Machine voter, byte[] bytes) {
+  void append(Machine voter, byte[] bytes, Optional<Machine> spared) {
     Entry entry = new Entry(bytes);
     connections.forEach(
         (follower, connection) -> {
-          if (follower == voter) {
-            // It forwards the entry, is told which one to append, and gets an answer.
-            connection.toLeader.send(entry);
+          connection.knowsCommit = spared.equals(Optional.of(follower));
+          if (connection.knowsCommit) {
+            connection.toFollower.send(new Entry(Abridging.abridge(bytes)));
+          } else if (follower == voter) {
+            // It is told to append the entry that it has forwarded.
             connection.toFollower.send(0, entry.parts);
-            connection.toFollower.sendFields();
           } else {
             connection.toFollower.send(entry);
+          }
+          if (follower == voter) {
+            connection.toLeader.send(entry);
+            connection.toFollower.sendFields();
           }
           connection.toLeader.sendFields();
           connection.answeredMs = timeline.nowMs();
@@ -157,7 +168,9 @@ final class LogTrafficModel {
   /** The last entry under way is committed, and a notice tells the followers so. */
   void announceCommit() {
     for (Connection connection : connections.values()) {
-      connection.toFollower.sendFields();
+      if (!connection.knowsCommit) {
+        connection.toFollower.sendFields();
+      }
       connection.appendedMs = timeline.nowMs();
     }
   }

@@ -1,8 +1,11 @@
 package dev.insitu.lab.simulator;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.codec.Abridging;
 import dev.insitu.site.archive.HeapStore;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  * Stands in for a Raft group. It takes consensus as given, and models what the cores can feel of
  * it: delays, elections, leaders that don't know they are deposed, appends whose outcome is
  * unknown, members that may not vote before they have caught up, and replay from a trimmed log.
- * Mirrors have no vote, and know only what their voter has applied.
+ * Mirrors have no vote, and know only what their voter has applied. A spared voter gets the entries
+ * abridged that the other two have committed.
  */
 public final class ModelLog {
 
@@ -27,6 +31,9 @@ public final class ModelLog {
   private static final long LEADERLESS_MS = 1_500;
 
   private static final long MIRROR_STALE_MS = 3_000;
+
+  /** The leader waits for the other follower only if that is at most so much farther away. */
+  private static final long EQUALLY_NEAR_MS = 15;
 
   private static final class Member {
     long applied;
@@ -48,6 +55,9 @@ public final class ModelLog {
   private final Map<Machine, Member> members = new LinkedHashMap<>();
   private final Map<Machine, Mirror> mirrors = new LinkedHashMap<>();
   private final List<byte[]> entries = new ArrayList<>();
+
+  /** By voter, the indexes of the entries that its disk has abridged. */
+  private final Map<Machine, BitSet> abridged = new HashMap<>();
 
   /** The leader's archives as they were when the log was last trimmed. */
   private final HeapStore carried = new HeapStore();
@@ -99,6 +109,7 @@ public final class ModelLog {
 
   /** Puts back a copy from when the log had this length. All its members must be down. */
   public void restore(int length) {
+    abridged.values().forEach(indexes -> indexes.clear(length, entries.size()));
     entries.subList(length, entries.size()).clear();
     term++;
   }
@@ -107,6 +118,43 @@ public final class ModelLog {
   public void forceRestore(int length) {
     restore(length);
     entries.add(new byte[0]);
+  }
+
+  /** A committed entry of a log that is never trimmed, as it was appended. */
+  byte[] wholeEntry(long index) {
+    return entries.get((int) index);
+  }
+
+  /** Empties the disk of a voter that is down. It will get the entries in the form of another's. */
+  public void rebuild(Machine voter, Machine source) {
+    abridged.put(voter, (BitSet) abridgedAt(source).clone());
+  }
+
+  private BitSet abridgedAt(Machine voter) {
+    return abridged.computeIfAbsent(voter, unused -> new BitSet());
+  }
+
+  private byte[] entryAt(Machine voter, long index) {
+    byte[] entry = entries.get((int) (index - firstIndex));
+    return wide && abridgedAt(voter).get((int) index) ? Abridging.abridge(entry) : entry;
+  }
+
+  /** The follower that this leader spares now, since it can commit with the other. */
+  private Optional<Machine> sparedBy(Machine to) {
+    return (to instanceof CoordinatorMachine it && it.isRunning()
+            ? it.coordinator().sparedVoter()
+            : Optional.<String>empty())
+        .map(world::machine)
+        .filter(spared -> spared != to && members.containsKey(spared))
+        .filter(
+            spared ->
+                members.keySet().stream()
+                    .filter(other -> other != to && other != spared)
+                    .allMatch(
+                        other ->
+                            linked(to, other)
+                                && isCaughtUp(other)
+                                && hopMs(to, other) <= hopMs(to, spared) + EQUALLY_NEAR_MS));
   }
 
   public @Nullable Machine leader() {
@@ -177,13 +225,17 @@ public final class ModelLog {
     }
     long proposedIn = term;
     long arrivalMs = hopMs(from, voter) + hopMs(voter, to);
-    traffic.ifPresent(calls -> meter(calls, voter, entry, arrivalMs, quorumRoundTripMs(to)));
+    Optional<Machine> spared = sparedBy(to).filter(it -> Abridging.isAbridgeable(entry));
+    long commitMs = quorumRoundTripMs(to, spared);
+    traffic.ifPresent(calls -> meter(calls, voter, entry, spared, arrivalMs, commitMs));
     partition.timeline.after(
-        arrivalMs + quorumRoundTripMs(to),
+        arrivalMs + commitMs,
         () -> {
           boolean clean = term == proposedIn && leader == to && hasQuorum(to);
           byte[] result =
-              clean || (term == proposedIn && random.nextBoolean()) ? commit(to, entry) : null;
+              clean || (term == proposedIn && random.nextBoolean())
+                  ? commit(to, entry, spared.filter(it -> clean && sparedBy(to).equals(spared)))
+                  : null;
           if (clean && result != null) {
             outcome.complete(result);
           } else {
@@ -247,7 +299,8 @@ public final class ModelLog {
     tell(elected, member, true);
   }
 
-  private byte @Nullable [] commit(Machine to, byte[] entry) {
+  private byte @Nullable [] commit(Machine to, byte[] entry, Optional<Machine> spared) {
+    spared.ifPresent(it -> abridgedAt(it).set(entries.size()));
     entries.add(entry);
     for (Machine follower : members.keySet()) {
       if (follower != to) {
@@ -265,12 +318,17 @@ public final class ModelLog {
   }
 
   private void meter(
-      LogTrafficModel calls, Machine voter, byte[] entry, long arrivalMs, long commitMs) {
+      LogTrafficModel calls,
+      Machine voter,
+      byte[] entry,
+      Optional<Machine> spared,
+      long arrivalMs,
+      long commitMs) {
     partition.timeline.after(
         arrivalMs,
         () -> {
           uncommitted++;
-          calls.append(voter, entry);
+          calls.append(voter, entry, spared);
         });
     partition.timeline.after(
         arrivalMs + commitMs,
@@ -303,7 +361,7 @@ public final class ModelLog {
     byte[] result = null;
     while (member.applied < firstIndex + entries.size()) {
       long index = member.applied++;
-      result = machine.apply(index, entries.get((int) (index - firstIndex)));
+      result = machine.apply(index, entryAt(machine, index));
     }
     member.caughtUp = true;
     member.heardMs = partition.timeline.nowMs();
@@ -316,7 +374,7 @@ public final class ModelLog {
     if (linked(machine, voterOf(machine))) {
       Member voter = Objects.requireNonNull(members.get(voterOf(machine)));
       for (; mirror.applied < voter.applied; mirror.applied++) {
-        machine.apply(mirror.applied, entries.get(mirror.applied));
+        machine.apply(mirror.applied, entryAt(voterOf(machine), mirror.applied));
       }
       mirror.levelMs = voter.caughtUp ? partition.timeline.nowMs() : Time.MIN_TIME;
     }
@@ -358,11 +416,15 @@ public final class ModelLog {
   }
 
   private long quorumRoundTripMs(Machine from) {
+    return quorumRoundTripMs(from, Optional.empty());
+  }
+
+  private long quorumRoundTripMs(Machine from, Optional<Machine> spared) {
     return wide
         ? 2
             + 2L
                 * members.keySet().stream()
-                    .filter(other -> other != from)
+                    .filter(other -> other != from && !spared.equals(Optional.of(other)))
                     .mapToInt(other -> world.fabric.delayMs(from, other))
                     .sorted()
                     .skip(Math.max(0, size / 2 - 1))

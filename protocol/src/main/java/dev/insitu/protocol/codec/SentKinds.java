@@ -13,13 +13,42 @@ import java.util.List;
 
 /** The stored forms of the {@code SentCommands}. */
 final class SentKinds {
-  /** Far more than any stream has. It bounds what a garbled entry can allocate. */
+  static final int ABRIDGEABLE_BLOCK = 54;
+  static final int OUTLINE = 55;
 
   /** What events of a block have in common. It is spelled once, as a name is. */
   record Form(String stream, int width, Projection columns, int copies) {}
 
   static final List<CommandKind<?>> ALL =
       List.of(
+          CommandKind.of(
+              ABRIDGEABLE_BLOCK,
+              Command.Block.class,
+              Command.Block::isAbridgeable,
+              (out, block) -> {
+                out.needs(FeatureLevel.V15);
+                out.writeSignedLong(block.beat());
+                writeEvents(out, block.events(), true);
+              },
+              in -> Command.Block.abridgeable(in.readSignedLong(), readEvents(in, true))),
+          CommandKind.of(
+              OUTLINE,
+              Command.Outline.class,
+              (out, outline) -> {
+                out.needs(FeatureLevel.V15);
+                out.writeVarLong(outline.wholeBytes());
+                out.writeSignedLong(outline.wholeChecksum());
+                out.writeSignedLong(outline.beat());
+                out.time(outline.lastMs());
+                out.writeList(outline.sites(), out::name);
+              },
+              in ->
+                  new Command.Outline(
+                      in.readVarInt(),
+                      (int) in.readSignedLong(),
+                      in.readSignedLong(),
+                      in.time(),
+                      in.readList(in::name))),
           CommandKind.of(
               53,
               Command.Block.class,
@@ -69,24 +98,33 @@ final class SentKinds {
     out.needs(withSeqs ? FeatureLevel.V12 : FeatureLevel.V9);
     out.writeSignedLong(block.beat());
     out.writeBoolean(block.keptLong());
+    writeEvents(out, block.events(), withSeqs);
+    out.writeList(block.marks(), one -> writeMark(out, one));
+  }
+
+  private static void writeEvents(
+      EntryWriter out, List<Command.SentEvent> events, boolean withSeqs) {
     out.writeList(
-        block.events(),
+        events,
         one -> {
           writeSentEvent(out, one);
           if (withSeqs) {
             out.writeSignedLong(one.seq());
           }
         });
-    out.writeList(block.marks(), one -> writeMark(out, one));
   }
 
   private static Command.Block readBlock(EntryReader in, boolean withSeqs) {
     return new Command.Block(
         in.readSignedLong(),
         in.readBoolean(),
-        in.readList(
-            () -> withSeqs ? readSentEvent(in).withSeq(in.readSignedLong()) : readSentEvent(in)),
+        readEvents(in, withSeqs),
         in.readList(() -> readMark(in)));
+  }
+
+  private static List<Command.SentEvent> readEvents(EntryReader in, boolean withSeqs) {
+    return in.readList(
+        () -> withSeqs ? readSentEvent(in).withSeq(in.readSignedLong()) : readSentEvent(in));
   }
 
   private static void writeSentEvent(EntryWriter out, Command.SentEvent sent) {

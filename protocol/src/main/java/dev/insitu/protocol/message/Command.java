@@ -23,6 +23,7 @@ public sealed interface Command
         RuleCommands.DeleteRule,
         RuleCommands.Refilter,
         SentCommands.Block,
+        SentCommands.Outline,
         SentCommands.Fence,
         SentCommands.Sent,
         SentCommands.Known,

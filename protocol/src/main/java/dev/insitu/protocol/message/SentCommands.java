@@ -1,6 +1,7 @@
 package dev.insitu.protocol.message;
 
 import dev.insitu.protocol.catalog.Relevance;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import java.util.ArrayList;
@@ -15,14 +16,25 @@ public interface SentCommands {
    *
    * @param keptLong whether it was sent for windows of over an hour
    * @param marks for events whose values are not here, as those of violations are not
+   * @param isAbridgeable whether a replica may get only its {@link Outline}. Such a block has no
+   *     marks, and is not kept long.
    */
-  record Block(long beat, boolean keptLong, List<SentEvent> events, List<Mark> marks)
+  record Block(
+      long beat, boolean keptLong, List<SentEvent> events, List<Mark> marks, boolean isAbridgeable)
       implements Command {
     public static final Block EMPTY = new Block(0, false, List.of(), List.of());
 
     /** Events are cheapest to send if their sites are in this order. */
     public static final Comparator<String> SITE_ORDER =
         Comparator.comparingInt(String::length).thenComparing(Comparator.naturalOrder());
+
+    public Block(long beat, boolean keptLong, List<SentEvent> events, List<Mark> marks) {
+      this(beat, keptLong, events, marks, false);
+    }
+
+    public static Block abridgeable(long beat, List<SentEvent> events) {
+      return new Block(beat, false, events, List.of(), true);
+    }
 
     /** An empty one whose lists can be added to. */
     public static Block growing(long beat, boolean keptLong) {
@@ -31,6 +43,30 @@ public interface SentCommands {
 
     public int size() {
       return events.size() + marks.size();
+    }
+
+    /** Those of its events, each once and in order. */
+    public List<String> sites() {
+      return events.stream()
+          .map(sent -> sent.event().site())
+          .distinct()
+          .sorted(SITE_ORDER)
+          .toList();
+    }
+  }
+
+  /**
+   * Stands for an abridgeable {@link Block} in a replica that has no use for its events.
+   *
+   * @param wholeBytes the size of the entry that has the block
+   * @param wholeChecksum of that entry
+   * @param lastMs none of the events is later
+   */
+  record Outline(int wholeBytes, int wholeChecksum, long beat, long lastMs, List<String> sites)
+      implements Command {
+    public static Outline of(Block block, int wholeBytes, int wholeChecksum) {
+      long lastMs = block.events().stream().mapToLong(it -> it.event().time()).max().orElse(0);
+      return new Outline(wholeBytes, wholeChecksum, block.beat(), Time.ceil(lastMs), block.sites());
     }
   }
 

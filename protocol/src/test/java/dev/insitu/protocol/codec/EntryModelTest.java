@@ -6,14 +6,19 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.RangeDecoder;
 import dev.insitu.protocol.codec.coding.RangeEncoder;
 import dev.insitu.protocol.codec.link.EntryModel;
+import dev.insitu.protocol.codec.link.LinkContext;
+import dev.insitu.protocol.codec.link.LinkDecoder;
 import dev.insitu.protocol.codec.link.LinkEncoder;
+import dev.insitu.protocol.codec.link.RecordObserver;
 import dev.insitu.protocol.message.AlertSummary;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -90,6 +95,51 @@ class EntryModelTest {
 
     assertThat(CommandCodec.decode(CommandCodec.encode(block))).isEqualTo(block);
     assertThat(pipe.assertCarries(CommandCodec.encode(block))).isLessThan(bareBytes + 1_000);
+  }
+
+  @Test
+  void anAbridgedEntryKeepsItsOtherCommandsAndTakesAFewBitsForEachSite() {
+    Random random = new Random(1);
+    int bytes = 0;
+    for (int beat = 0; beat < 20; beat++) {
+      List<Command.SentEvent> events = new ArrayList<>();
+      for (int i = 0; i < 600; i++) {
+        List<Value> values = List.of(new Value.Text("+385" + random.nextInt(1_000_000)));
+        Event event = new Event(500L * beat - i, "s" + random.nextInt(200), values);
+        events.add(new Command.SentEvent("calls", event, Projection.of(values)));
+      }
+      Command.Block block = Command.Block.abridgeable(beat, events);
+      byte[] whole = CommandCodec.encode(List.of(block, new Command.Fence(beat)));
+      byte[] abridged = Abridging.abridge(whole);
+      new Pipe().assertCarries(whole);
+      bytes = pipe.assertCarries(abridged);
+
+      assertThat(CommandCodec.decode(whole).get(0)).isEqualTo(block);
+      assertThat(CommandCodec.decode(abridged)).hasSize(2).endsWith(new Command.Fence(beat));
+      assertThat((Command.Outline) CommandCodec.decode(abridged).get(0))
+          .matches(it -> it.sites().equals(block.sites()) && it.lastMs() >= 500 * it.beat());
+      assertThat(Abridging.printOf(abridged)).isPresent().isEqualTo(Abridging.printOf(whole));
+    }
+    assertThat(bytes).isLessThan(40);
+  }
+
+  @Test
+  void aDistantMirrorGetsItsEntriesCodedAndANearOnePlain() {
+    Random random = new Random(1);
+    List<Message.Entries.Entry> entries = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      byte[] entry = CommandCodec.encode(List.of(alert(1_799_000_000_000L + index, random)));
+      entries.add(new Message.Entries.Entry(index, ByteBuffer.wrap(entry)));
+    }
+    Message message = new Message.Entries(0, entries);
+    List<Integer> sizes = new ArrayList<>();
+    for (boolean isDistant : List.of(false, true)) {
+      byte[] coded =
+          new LinkEncoder(500, new LinkContext(isDistant), RecordObserver.NONE).encode(message);
+      assertThat(new LinkDecoder(500).decode(coded)).isEqualTo(message);
+      sizes.add(coded.length);
+    }
+    assertThat(sizes.get(1)).isLessThan(sizes.get(0) / 2);
   }
 
   /** Each file has what its format's build made of entries from {@link Samples}. */

@@ -1,6 +1,8 @@
 package dev.insitu.replication.disk;
 
+import dev.insitu.protocol.codec.Abridging;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -12,7 +14,7 @@ import org.slf4j.LoggerFactory;
 /**
  * Rereads the committed entries, round and round, and replaces any that has rotted with another
  * member's copy. The member stays in service meanwhile. Committed entries are the same everywhere,
- * so this needs no consensus.
+ * but for being abridged, so this needs no consensus.
  */
 public final class Scrubber {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
@@ -55,13 +57,25 @@ public final class Scrubber {
   private boolean repair(long index) throws IOException {
     for (CompletableFuture<byte[]> answer : askPeers.apply(index)) {
       byte[] bytes = answer.exceptionally(failure -> new byte[0]).join();
-      Optional<LogRecord> copy = LogRecord.decode(bytes, 0, index);
+      Optional<LogRecord> copy = LogRecord.decode(bytes, 0, index).flatMap(this::inOwnForm);
       if (copy.isPresent()) {
         log.repair(copy.get());
         return true;
       }
     }
     return false;
+  }
+
+  /** Only its size shows whether the rotten entry was abridged. */
+  private Optional<LogRecord> inOwnForm(LogRecord copy) {
+    byte[] entry = new byte[copy.payload().remaining()];
+    copy.payload().duplicate().get(entry);
+    if (Abridging.printOf(entry).isEmpty() || log.fits(copy)) {
+      return Optional.of(copy);
+    }
+    return Optional.of(
+            new LogRecord(copy.position(), false, ByteBuffer.wrap(Abridging.abridge(entry))))
+        .filter(log::fits);
   }
 
   /** A committed entry for another member, or no bytes if this one has no sound copy. */

@@ -99,6 +99,11 @@ final class Segment {
   private int seek(long index) throws IOException {
     int place = (int) (index - firstIndex);
     file.seek(offsets[place]);
+    return sizeOf(index);
+  }
+
+  synchronized int sizeOf(long index) {
+    int place = (int) (index - firstIndex);
     return offsets[place + 1] - offsets[place];
   }
 

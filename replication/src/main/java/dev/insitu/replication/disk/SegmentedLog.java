@@ -143,6 +143,12 @@ public final class SegmentedLog implements AutoCloseable {
     }
   }
 
+  /** Whether the record has the size of the one that it is to {@link #repair}. */
+  boolean fits(LogRecord record) {
+    Map.Entry<Long, Segment> segment = segments.floorEntry(record.position().index());
+    return segment != null && segment.getValue().sizeOf(record.position().index()) == record.size();
+  }
+
   public void truncateAfter(long index) throws IOException {
     for (Segment later : segments.tailMap(index, false).descendingMap().values()) {
       delete(later);

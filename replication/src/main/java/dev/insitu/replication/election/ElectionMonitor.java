@@ -319,6 +319,12 @@ public final class ElectionMonitor {
     return diskStalled;
   }
 
+  /** Where another member's log ended, if it was asked during an election a moment ago. */
+  public Optional<LogPosition> recentLastEntryOf(String member) {
+    return Optional.ofNullable(answersSince(clock.nowMs() - ELECTION_TIMEOUT_MS).get(member))
+        .map(MemberStatus::lastEntry);
+  }
+
   /** The other members that do not answer. It is known only while there is no leader. */
   public List<String> unreachable() {
     Map<String, MemberStatus> answers = answersSince(freshSinceMs());

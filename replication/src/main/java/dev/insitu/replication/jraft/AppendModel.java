@@ -106,17 +106,21 @@ final class AppendModel {
     }
     try {
       AppendEntriesRequest request = AppendEntriesRequest.parseFrom(bytes);
-      List<byte[]> entries = new ArrayList<>();
-      int from = 0;
-      for (EntryMeta entry : request.getEntriesList()) {
-        int until = from + (int) entry.getDataLen();
-        entries.add(request.getData().substring(from, until).toByteArray());
-        from = until;
-      }
-      return Optional.of(new Parts(request, entries));
+      return Optional.of(new Parts(request, entriesOf(request)));
     } catch (InvalidProtocolBufferException | IndexOutOfBoundsException unusual) {
       return Optional.empty();
     }
+  }
+
+  static List<byte[]> entriesOf(AppendEntriesRequest request) {
+    List<byte[]> entries = new ArrayList<>();
+    int from = 0;
+    for (EntryMeta entry : request.getEntriesList()) {
+      int until = from + (int) entry.getDataLen();
+      entries.add(request.getData().substring(from, until).toByteArray());
+      from = until;
+    }
+    return entries;
   }
 
   /** For any request with data, such as one that catches a follower up across an election. */

@@ -12,7 +12,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -23,13 +25,22 @@ import java.util.function.Supplier;
  * follower commits only if it has that very entry, so a notice stays true after its leader's fall.
  */
 final class Followers {
+  /** A commit that waits for a follower which is so much farther away is not noticeably slower. */
+  private static final long EQUALLY_NEAR_MS = 30;
+
   /** The library's exchanges with one member. */
   final class Follower {
     private final String name;
     private long term;
     private long probedTerm;
+    private long shortenedTerm;
     private long sentIndex;
     private long sentMs;
+
+    /** The latest commit that it has been told of in that term, and can carry out. */
+    private long toldIndex;
+
+    private volatile long quickestMs = LogSettings.ELECTION_TIMEOUT_MS;
 
     // The last request that it has accepted in that term: where it ended, and when it left.
     private long acceptedIndex;
@@ -44,21 +55,46 @@ final class Followers {
       if (request.getTerm() > term) {
         term = request.getTerm();
         sentIndex = 0;
+        toldIndex = 0;
         acceptedIndex = 0;
         acceptedMs = Long.MIN_VALUE;
       }
       if (!isHeartbeat(request)) {
         sentIndex = endOf(request);
+        toldIndex = Math.min(sentIndex, request.getCommittedIndex());
       }
       sentMs = clock.nowMs();
       return sentMs;
     }
 
-    /** Whether this is the library's first question to it in a term, which has no entry. */
-    synchronized boolean takeFirstProbe(AppendEntriesRequest request) {
-      boolean isFirst = request.getTerm() > probedTerm && !isHeartbeat(request);
-      probedTerm = isFirst ? request.getTerm() : probedTerm;
-      return isFirst && request.getEntriesCount() == 0;
+    /**
+     * A new leader spends round trips on asking where a follower's log ends. As a rule that is
+     * where the follower said during the election, or else where the leader's does. Such an answer
+     * commits nothing, and if it is wrong, the follower refuses the first entries and the library
+     * asks in earnest.
+     */
+    synchronized Optional<AppendEntriesResponse> guessAnswer(
+        AppendEntriesRequest request, Optional<LogPosition> itsLast) {
+      if (request.getTerm() <= probedTerm || isHeartbeat(request)) {
+        return Optional.empty();
+      }
+      long asked = request.getPrevLogIndex();
+      long last =
+          itsLast
+              .filter(it -> it.term() == request.getPrevLogTerm())
+              .map(LogPosition::index)
+              .orElse(asked);
+      boolean isProbe = request.getEntriesCount() == 0;
+      boolean isShorter = isProbe && last < asked && shortenedTerm < request.getTerm();
+      shortenedTerm = request.getTerm();
+      probedTerm = isShorter ? probedTerm : request.getTerm();
+      return Optional.of(
+              AppendEntriesResponse.newBuilder()
+                  .setTerm(request.getTerm())
+                  .setSuccess(!isShorter)
+                  .setLastLogIndex(isShorter ? last : asked)
+                  .build())
+          .filter(guess -> isProbe);
     }
 
     synchronized void onAnswer(
@@ -66,6 +102,27 @@ final class Followers {
       if (answer.getSuccess() && request.getTerm() == term) {
         acceptedIndex = Math.max(acceptedIndex, endOf(request));
         acceptedMs = Math.max(acceptedMs, leftMs);
+        // It creeps up, since a route may change.
+        quickestMs = Math.min(quickestMs + 1, clock.nowMs() - leftMs);
+      }
+    }
+
+    synchronized boolean hasAccepted(long inTerm, long index) {
+      return term == inTerm && acceptedIndex >= index;
+    }
+
+    /** The least that its recent answers have taken. */
+    long quickestMs() {
+      return quickestMs;
+    }
+
+    boolean isAsNearAs(Follower other) {
+      return quickestMs <= other.quickestMs + EQUALLY_NEAR_MS;
+    }
+
+    private synchronized void announceCommit() {
+      if (committed.get().index() > toldIndex) {
+        sendNotice();
       }
     }
 
@@ -108,6 +165,7 @@ final class Followers {
 
   private final Uptime clock = new Uptime();
   private final Map<String, Follower> byName = new HashMap<>();
+  private final Map<String, SparedVoter> sparable = new HashMap<>();
   private final LogSettings.Profile profile;
   private final Peers peers;
   private final ElectionMonitor monitor;
@@ -119,7 +177,34 @@ final class Followers {
     this.peers = peers;
     this.monitor = monitor;
     this.committed = committed;
-    settings.others().forEach(name -> byName.put(name, new Follower(name)));
+    List<String> names = settings.others();
+    names.forEach(name -> byName.put(name, new Follower(name)));
+    if (profile.savesBytes && names.size() == 2) {
+      for (int i = 0; i < 2; i++) {
+        sparable.put(
+            names.get(i),
+            new SparedVoter(named(names.get(i)), named(names.get(1 - i)), peers, committed));
+      }
+    }
+  }
+
+  void spare(Optional<String> member) {
+    sparable.forEach((name, voter) -> voter.setSpared(member.equals(Optional.of(name))));
+  }
+
+  /** Hands on a request with entries when it is due, and in the form that the member is to get. */
+  void pass(String member, AppendEntriesRequest request, Consumer<AppendEntriesRequest> send) {
+    SparedVoter voter = sparable.get(member);
+    if (voter == null) {
+      send.accept(request);
+    } else {
+      voter.pass(request, send);
+    }
+  }
+
+  /** More is committed, or a follower has answered. */
+  void onProgress() {
+    sparable.values().forEach(SparedVoter::poll);
   }
 
   /** With data but no entries, it would be a probe. */
@@ -127,7 +212,7 @@ final class Followers {
     return request.getEntriesCount() == 0 && !request.hasData();
   }
 
-  private static long endOf(AppendEntriesRequest request) {
+  static long endOf(AppendEntriesRequest request) {
     return request.getPrevLogIndex() + request.getEntriesCount();
   }
 
@@ -136,7 +221,8 @@ final class Followers {
   }
 
   void announceCommit() {
-    byName.values().forEach(Follower::sendNotice);
+    // It comes after the appends that have waited for this commit, which may tell of it.
+    peers.execute(() -> byName.values().forEach(Follower::announceCommit));
   }
 
   boolean mayLack(long index) {

@@ -17,6 +17,7 @@ import dev.insitu.replication.disk.LogPosition;
 import dev.insitu.replication.election.ElectionMonitor;
 import dev.insitu.replication.peers.Peers;
 import java.io.UncheckedIOException;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
@@ -71,29 +72,22 @@ final class OutgoingCalls implements RpcClient {
     if (node.monitor.isStalled()) {
       return Peers.refuse("this member has stalled");
     }
-    if (node.settings.profile() == LogSettings.Profile.WIDE
-        && node.followers.named(member).takeFirstProbe(append)) {
-      return CompletableFuture.completedFuture(guessedAnswer(append));
+    if (node.settings.profile() == LogSettings.Profile.WIDE) {
+      Optional<AppendEntriesResponse> guess =
+          node.followers.named(member).guessAnswer(append, node.monitor.recentLastEntryOf(member));
+      if (guess.isPresent()) {
+        return CompletableFuture.completedFuture(guess.get());
+      }
     }
     if (node.settings.profile().savesBytes && Followers.isHeartbeat(append)) {
       CompletableFuture<Void> due = new CompletableFuture<>();
       node.followers.named(member).completeWhenHeartbeatIsDue(due);
       return due.thenCompose(now -> append(member, append, timeoutMs));
     }
-    return append(member, append, timeoutMs);
-  }
-
-  /**
-   * A new leader spends a round trip on asking whether a follower's log ends where its own does. As
-   * a rule it does. Such an answer commits nothing, and if it is wrong, the follower refuses the
-   * first entries and the library asks in earnest.
-   */
-  private static Message guessedAnswer(AppendEntriesRequest probe) {
-    return AppendEntriesResponse.newBuilder()
-        .setTerm(probe.getTerm())
-        .setSuccess(true)
-        .setLastLogIndex(probe.getPrevLogIndex())
-        .build();
+    CompletableFuture<AppendEntriesRequest> due = new CompletableFuture<>();
+    CompletableFuture<Message> answer = due.thenCompose(sent -> append(member, sent, timeoutMs));
+    node.followers.pass(member, append, due::complete);
+    return answer;
   }
 
   private CompletableFuture<Message> append(
@@ -113,6 +107,7 @@ final class OutgoingCalls implements RpcClient {
         (answer, failure) -> {
           if (answer instanceof AppendEntriesResponse response) {
             follower.onAnswer(append, leftMs, response);
+            node.followers.onProgress();
           }
         });
   }

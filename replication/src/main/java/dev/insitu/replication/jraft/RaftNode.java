@@ -19,6 +19,7 @@ import dev.insitu.replication.peers.Peers;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -54,6 +55,7 @@ public final class RaftNode {
     this.store = store;
     this.stateMachine = new StateMachineBridge(settings, store, queue, workers, onFailure);
     this.followers = new Followers(settings, peers, monitor, stateMachine::applied);
+    stateMachine.onCommitted = followers::onProgress;
     NodeOptions options = new OutgoingCalls.Options(settings, peers, monitor, followers);
     options.setInitialConf(new Configuration(idsOf(settings)));
     options.setFsm(stateMachine);
@@ -128,6 +130,11 @@ public final class RaftNode {
   /** Tells the followers what this leader has applied, without waiting for the next entry. */
   public void announceCommit() {
     followers.announceCommit();
+  }
+
+  /** See {@link dev.insitu.replication.ReplicatedLog#spare}. */
+  public void spare(Optional<String> member) {
+    followers.spare(member);
   }
 
   /** See {@link dev.insitu.replication.ReplicatedLog#hasLaggard}. */

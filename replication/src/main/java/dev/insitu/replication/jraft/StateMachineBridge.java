@@ -51,6 +51,9 @@ final class StateMachineBridge extends StateMachineAdapter {
   private final Consumer<Throwable> onFailure;
   private volatile LogPosition applied = LogPosition.NONE;
 
+  /** It is told when {@link #applied} has moved. */
+  volatile Runnable onCommitted = () -> {};
+
   /** Where the next snapshot is to put a marker, or 0 if it is to hold the replica's state. */
   volatile long markerIndex;
 
@@ -90,6 +93,7 @@ final class StateMachineBridge extends StateMachineAdapter {
       CompletableFuture<byte[]> answer =
           entries.done() instanceof Proposal own ? own.answer() : new CompletableFuture<>();
       applied = new LogPosition(entries.getTerm(), entries.getIndex());
+      onCommitted.run();
       if (!queue.apply(applied, entry, answer)) {
         entries.setErrorAndRollback(1, new Status(RaftError.ESHUTDOWN, "the log is closed"));
         return;

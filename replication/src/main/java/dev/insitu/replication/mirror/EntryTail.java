@@ -4,6 +4,7 @@ import static dev.insitu.alertlog.store.KeyValueStore.Table.ENTRIES;
 
 import dev.insitu.alertlog.store.KeyValueStore;
 import dev.insitu.alertlog.store.Rows;
+import dev.insitu.protocol.codec.Abridging;
 import dev.insitu.protocol.message.Message;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -29,7 +30,7 @@ public final class EntryTail {
   private long lastIndex;
   private long lastChecksum;
 
-  // Each row ends with the size of all entries up to its own.
+  // Each row ends with the size of all entries up to its own, as if none were abridged.
   private long firstTotal;
   private long lastTotal;
 
@@ -66,7 +67,7 @@ public final class EntryTail {
 
   private void write(long index, byte[] entry) {
     lastIndex = index;
-    lastTotal += entry.length;
+    lastTotal += Abridging.printOf(entry).map(Abridging.Print::bytes).orElse(entry.length);
     byte[] row = Rows.of(entry, lastTotal);
     lastChecksum = checksum(row);
     KeyValueStore.Batch batch = new KeyValueStore.Batch();
@@ -137,9 +138,13 @@ public final class EntryTail {
     return entries;
   }
 
+  /** It is the same for both forms of an entry, so that a mirror can go on with any voter. */
   private static long checksum(byte[] row) {
     CRC32C crc = new CRC32C();
-    crc.update(row);
+    crc.update(
+        Abridging.printOf(Arrays.copyOf(row, row.length - Long.BYTES))
+            .map(print -> Rows.of(print.checksum(), Rows.number(row, 1)))
+            .orElse(row));
     return crc.getValue();
   }
 }

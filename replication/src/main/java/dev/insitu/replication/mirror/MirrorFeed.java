@@ -80,15 +80,30 @@ public final class MirrorFeed implements Mirroring {
 
   @Override
   public void receive(String from, Message.OfLog message) {
+    begin(from, message).run();
+  }
+
+  @Override
+  public Runnable begin(String from, Message.OfLog message) {
     if (!mayMirror.test(from)) {
-      return;
+      return () -> {};
+    } else if (message instanceof Message.Append append) {
+      byte[] entry = append.entry().array();
+      CompletableFuture<?> call = entry.length == 0 ? log.barrier() : log.append(entry);
+      return () -> answerWhenDone(from, append.id(), call);
     }
-    Follower follower = followers.computeIfAbsent(from, unused -> new Follower());
+    return () -> take(from, heard(from), message);
+  }
+
+  private Follower heard(String mirror) {
+    Follower follower = followers.computeIfAbsent(mirror, unused -> new Follower());
     follower.heardMs = context.nowMs();
+    return follower;
+  }
+
+  private void take(String from, Follower follower, Message.OfLog message) {
     if (message instanceof Message.Follow follow) {
       follow(from, follower, follow);
-    } else if (message instanceof Message.Append append) {
-      append(from, follower, append);
     } else if (message instanceof Message.FetchSnapshot fetch
         && follower.upload != null
         && follower.upload.idIfReady() == fetch.id()) {
@@ -154,16 +169,15 @@ public final class MirrorFeed implements Mirroring {
     return follower.barrier.isDone() && !follower.barrier.isCompletedExceptionally();
   }
 
-  private void append(String mirror, Follower follower, Message.Append append) {
-    byte[] entry = append.entry().array();
-    CompletableFuture<?> call = entry.length == 0 ? log.barrier() : log.append(entry);
-    follower.openCalls.add(append.id());
+  private void answerWhenDone(String mirror, long id, CompletableFuture<?> call) {
+    Follower follower = heard(mirror);
+    follower.openCalls.add(id);
     call.whenCompleteAsync(
         (result, failure) -> {
-          follower.openCalls.remove(append.id());
+          follower.openCalls.remove(id);
           context
               .network()
-              .send(mirror, new Message.Outcome(append.id(), failure == null, tail.lastIndex()));
+              .send(mirror, new Message.Outcome(id, failure == null, tail.lastIndex()));
         },
         executor);
   }

@@ -22,6 +22,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -270,6 +271,15 @@ public final class Peers implements AutoCloseable {
   /** A call that has failed for this reason. */
   public static <T> CompletableFuture<T> refuse(String reason) {
     return CompletableFuture.failedFuture(new IOException(reason));
+  }
+
+  /** Runs short tasks on the network's thread and in order, unless that has stopped. */
+  public void execute(Runnable task) {
+    try {
+      thread.execute(task);
+    } catch (RejectedExecutionException stopped) {
+      LOG.debug("A task is dropped, as this member has just closed");
+    }
   }
 
   /** Runs a short task on the network's thread, unless that has stopped by then. */

@@ -107,6 +107,7 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
 
   @Override
   public void loadSnapshot(long index, Path folder) {
+    state.sent().unfetched.forget();
     store.loadSnapshot(folder);
     state.load();
     loadTail();

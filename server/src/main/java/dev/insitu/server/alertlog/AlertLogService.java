@@ -266,7 +266,7 @@ public final class AlertLogService {
 
   /** Takes a message between a voter and a mirror, on any thread. */
   public void receive(String from, Message.OfLog message) {
-    mirroring.ifPresent(end -> applyThread.execute(() -> end.receive(from, message)));
+    mirroring.ifPresent(end -> applyThread.execute(end.begin(from, message)));
   }
 
   private boolean isCoordinator(String node) {

@@ -208,6 +208,7 @@ public final class CoordinatorNode implements Role {
         view.assignment().lead().equals(node)
             ? Rank.HEIR
             : view.isStandby() ? Rank.PREFERRED : Rank.ORDINARY);
+    log.spare(coordinator.sparedVoter());
     placement
         .poll(log.leader().equals(Optional.of(node)), log.hasLaggard(), runtime.monotonicMs())
         .ifPresent(log::handOver);

@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec.link;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -16,11 +17,14 @@ final class BlockModel {
       new SentEvent("", new Event(0, "", List.of()), Projection.of(List.of()));
   private static final int EVENTS = 0;
   private static final int LATEST = 1;
+  private static final int IS_KEPT_LONG = 0;
+  private static final int IS_ABRIDGEABLE = 1;
 
   private final MarkModel marks;
   private final PulledEventModel recent;
   private final NumberModel numbers;
-  private final FlagModel isKeptLong;
+  private final FlagModel flags;
+  private final boolean hasAbridgeables;
   private final SentEventModel model;
 
   /** About the present. */
@@ -30,7 +34,8 @@ final class BlockModel {
     this.recent = recent;
     this.marks = marks;
     this.numbers = new NumberModel(coder, LATEST + 1);
-    this.isKeptLong = new FlagModel(coder, 1);
+    this.flags = new FlagModel(coder, IS_ABRIDGEABLE + 1);
+    this.hasAbridgeables = coder.format() >= FeatureLevel.V15.linkFormat();
     this.model = new SentEventModel(coder);
   }
 
@@ -39,7 +44,10 @@ final class BlockModel {
     latestMs = numbers.near(LATEST, latestMs, latestOf(given.events()));
     List<SentEvent> events = numbers.list(EVENTS, given.events(), BLANK_EVENT, this::event);
     latestMs = latestOf(events);
-    return new Block(rest.beat(), isKeptLong.code(0, given.keptLong()), events, rest.marks());
+    if (hasAbridgeables && flags.code(IS_ABRIDGEABLE, given.isAbridgeable())) {
+      return Block.abridgeable(rest.beat(), events);
+    }
+    return new Block(rest.beat(), flags.code(IS_KEPT_LONG, given.keptLong()), events, rest.marks());
   }
 
   private SentEvent event(SentEvent given) {

@@ -92,7 +92,7 @@ final class ControlModel {
     this.bounds = new Lazy<>(() -> new TimeModel(coder, 1));
     this.texts = new Lazy<>(() -> new TextModel(coder, 1));
     this.protos = new Lazy<>(() -> new ProtoModel(coder));
-    this.bytes = new Lazy<>(() -> new MirrorModel(coder));
+    this.bytes = new Lazy<>(() -> new MirrorModel(coder, false));
   }
 
   Subscribe code(Subscribe given) {

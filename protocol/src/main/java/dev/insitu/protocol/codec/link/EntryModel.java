@@ -2,6 +2,7 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.coding.Coder;
@@ -66,7 +67,8 @@ public final class EntryModel {
     HEARD,
     PENDING,
     COUNTED,
-    LISTED_BEFORE
+    LISTED_BEFORE,
+    OUTLINE
   }
 
   private final Coder coder;
@@ -80,6 +82,7 @@ public final class EntryModel {
   private final Lazy<SummaryModel> summaries;
   private final MarkModel marks;
   private final Lazy<BlockModel> blocks;
+  private final Lazy<OutlineModel> outlines;
   private final Lazy<HeardModel> heard;
   private final Lazy<PendingModel> pending;
 
@@ -108,6 +111,7 @@ public final class EntryModel {
     this.alertSeats = new SteadyModel(coder, 1);
     this.summaries = new Lazy<>(() -> new SummaryModel(coder));
     this.marks = new MarkModel(coder, keys);
+    this.outlines = new Lazy<>(() -> new OutlineModel(coder));
     this.heard = new Lazy<>(() -> new HeardModel(coder));
     this.pending = new Lazy<>(() -> new PendingModel(coder, keys));
     this.blocks = new Lazy<>(() -> new BlockModel(coder, marks, recent));
@@ -171,6 +175,9 @@ public final class EntryModel {
     } else if (flag(Flag.COUNTED, given instanceof Command.Counted)) {
       return alerts.code(
           given instanceof Command.Counted it ? it : new Command.Counted(alert, 0, 1, List.of()));
+    } else if (coder.format() >= FeatureLevel.V15.linkFormat()
+        && flag(Flag.OUTLINE, given instanceof Command.Outline)) {
+      return outlines.get().code(given instanceof Command.Outline it ? it : OutlineModel.BLANK);
     }
     // No command is stored in no bytes, so those can stand for the kinds that have models of their
     // own.

@@ -40,7 +40,7 @@ final class KeyTrails {
 
   private static final int WORDS = 3;
   private static final int MOST_SOURCES = 16;
-  private static final int MOST_NAME_CHARS = 64;
+  static final int MOST_NAME_CHARS = 64;
 
   // In place of a rank among a ring's sources.
   private static final int UNKNOWN_KEY = -1;

@@ -2,6 +2,7 @@ package dev.insitu.protocol.codec.link;
 
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CopyPiece;
+import dev.insitu.protocol.proto.SentAnswer;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,12 +16,18 @@ public final class KindBytes {
   private final Map<Class<?>, DoubleAdder> bytes = new ConcurrentHashMap<>();
 
   public void add(Object encoded, double itsBytes) {
-    boolean isCopy =
-        encoded instanceof Message.Envelope it
-            && (it.body().hasCopyPiece() || it.body().hasCopyQuestion());
-    bytes
-        .computeIfAbsent(isCopy ? CopyPiece.class : encoded.getClass(), unused -> new DoubleAdder())
-        .add(itsBytes);
+    bytes.computeIfAbsent(kindOf(encoded), unused -> new DoubleAdder()).add(itsBytes);
+  }
+
+  private static Class<?> kindOf(Object encoded) {
+    if (encoded instanceof Message.Envelope it) {
+      return switch (it.body().getKindCase()) {
+        case COPY_PIECE, COPY_QUESTION -> CopyPiece.class;
+        case SENT_ANSWER, SENT_QUESTION -> SentAnswer.class;
+        default -> Message.Envelope.class;
+      };
+    }
+    return encoded.getClass();
   }
 
   /** Each kind's name follows the prefix. */

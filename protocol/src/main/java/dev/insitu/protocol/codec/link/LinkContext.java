@@ -15,6 +15,17 @@ import java.util.List;
 public final class LinkContext {
   static final int CAPACITY = 4096;
 
+  /** Whether bytes cost more on this connection than the time to code the log's entries. */
+  final boolean isDistant;
+
   final List<Request.OfKey> sent = new ArrayList<>(0);
   final List<Request.OfKey> received = new ArrayList<>(0);
+
+  public LinkContext() {
+    this(false);
+  }
+
+  public LinkContext(boolean isDistant) {
+    this.isDistant = isDistant;
+  }
 }

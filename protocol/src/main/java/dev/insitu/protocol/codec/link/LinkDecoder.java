@@ -26,7 +26,12 @@ public final class LinkDecoder {
     this.coder = new RangeDecoder(format);
     this.model =
         new MessageModel(
-            coder, new RecordMeter(RecordObserver.NONE), beatMs, context.received, context.sent);
+            coder,
+            new RecordMeter(RecordObserver.NONE),
+            beatMs,
+            context.isDistant,
+            context.received,
+            context.sent);
   }
 
   /**

@@ -36,7 +36,8 @@ public final class LinkEncoder {
   public LinkEncoder(int format, int beatMs, LinkContext context, RecordObserver observer) {
     this.coder = new RangeEncoder(format);
     this.meter = new RecordMeter(observer);
-    this.model = new MessageModel(coder, meter, beatMs, context.sent, context.received);
+    this.model =
+        new MessageModel(coder, meter, beatMs, context.isDistant, context.sent, context.received);
   }
 
   int format() {

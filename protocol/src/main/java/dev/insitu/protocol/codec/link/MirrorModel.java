@@ -1,5 +1,6 @@
 package dev.insitu.protocol.codec.link;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -8,8 +9,9 @@ import dev.insitu.protocol.message.Message;
 import java.nio.ByteBuffer;
 
 /**
- * Codes what passes between a voter and a mirror. It mostly stays in one location, so it is plain.
- * So are the few marks that go to witnesses.
+ * Codes what passes between a voter and a mirror. Within a location it is plain, and so are the few
+ * marks that go to witnesses. A mirror whose lead is away follows a distant voter, and their
+ * entries are coded as between voters.
  */
 final class MirrorModel {
   static final ByteBuffer BLANK_ENTRY = ByteBuffer.allocate(0);
@@ -24,7 +26,14 @@ final class MirrorModel {
   private final FlagModel flags;
   private final TextModel texts;
 
-  MirrorModel(Coder coder) {
+  private final boolean isDistant;
+  private final FlagModel isModelled;
+  private final Lazy<EntryModel> entries;
+
+  MirrorModel(Coder coder, boolean isDistant) {
+    this.isDistant = isDistant;
+    this.isModelled = new FlagModel(coder, 1);
+    this.entries = new Lazy<>(() -> new EntryModel(coder));
     this.coder = coder;
     this.numbers = new NumberModel(coder, SIZE + 1);
     this.flags = new FlagModel(coder, 1);
@@ -55,7 +64,7 @@ final class MirrorModel {
               new Message.Entries.Entry(0, BLANK_ENTRY),
               one ->
                   new Message.Entries.Entry(
-                      numbers.code(POSITION, one.index()), entry(one.bytes()))));
+                      numbers.code(POSITION, one.index()), logEntry(one.bytes()))));
     } else if (given instanceof Message.FetchSnapshot fetch) {
       return new Message.FetchSnapshot(
           numbers.code(ID, fetch.id()), (int) numbers.code(POSITION, fetch.part()));
@@ -67,7 +76,7 @@ final class MirrorModel {
           text(part.file()),
           entry(part.bytes()));
     } else if (given instanceof Message.Append append) {
-      return new Message.Append(numbers.code(ID, append.id()), entry(append.entry()));
+      return new Message.Append(numbers.code(ID, append.id()), logEntry(append.entry()));
     }
     Message.Outcome outcome = (Message.Outcome) given;
     return new Message.Outcome(
@@ -89,6 +98,15 @@ final class MirrorModel {
 
   private String text(String given) {
     return texts.code(0, given);
+  }
+
+  private ByteBuffer logEntry(ByteBuffer given) {
+    if (coder.format() < FeatureLevel.V15.linkFormat() || !isModelled.code(0, isDistant)) {
+      return entry(given);
+    }
+    byte[] bytes = new byte[given.limit()];
+    given.get(0, bytes);
+    return ByteBuffer.wrap(entries.get().code(bytes));
   }
 
   ByteBuffer entry(ByteBuffer given) {
