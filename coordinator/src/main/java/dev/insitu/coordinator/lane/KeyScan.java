@@ -26,6 +26,11 @@ public final class KeyScan {
     this.selection = selection;
   }
 
+  /** How many keys it has to pass over. */
+  public long length(Map<Integer, LaneState> lanes) {
+    return lanes.values().stream().mapToLong(lane -> lane.store().sizeFor(selection)).sum();
+  }
+
   /**
    * Visits at most so many keys, and returns whether the scan is over. The lanes are sorted by id.
    */
@@ -36,11 +41,11 @@ public final class KeyScan {
       if (state != null && keys.hasNext()) {
         visit.accept(state, keys.next());
         left--;
-      } else if (state != null && part < PackedKeys.PARTS && state.size() > 0) {
+      } else if (state != null && part < PackedKeys.PARTS && state.store().sizeFor(selection) > 0) {
         keys = state.keysOf(part++, selection).iterator();
         // Passing over a key costs much less than a visit, but the expiry scan must not spin.
         left -=
-            state.size()
+            state.store().sizeFor(selection)
                 / PackedKeys.PARTS
                 / (selection == KeyStateStore.Selection.EXPIRABLE ? 1 : 32);
       } else {

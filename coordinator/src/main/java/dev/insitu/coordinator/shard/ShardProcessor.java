@@ -605,7 +605,7 @@ final class ShardProcessor {
   private void earnExpiry() {
     // A scan pays for each key twice, to pass over it and to visit it, and keeps its pace as keys
     // go.
-    expiryKeys = Math.max(expiryKeys, lanes.values().stream().mapToLong(LaneState::size).sum());
+    expiryKeys = Math.max(expiryKeys, expiry.length(lanes));
     expiryCredit += 2.0 * expiryKeys / EXPIRY_ROUNDS;
   }
 

@@ -98,6 +98,11 @@ public final class KeyStateStore {
     return packed.size() + objects.size() + spilled.size();
   }
 
+  /** How many keys a scan of this selection has to pass over. */
+  public int sizeFor(Selection selection) {
+    return packed.sizeFor(selection::admits) + objects.size() + spilled.size();
+  }
+
   /** The key's state, to be changed and then closed. */
   public KeyState open(String key) {
     KeyState state = objects.get(key);

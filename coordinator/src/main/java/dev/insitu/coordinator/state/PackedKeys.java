@@ -6,18 +6,21 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A set of keys' states, each as one byte array from {@link KeyStateCodec}. An owner keeps its idle
- * keys here.
+ * keys here. Those with only standing claims lie apart, as they are by far the most, and as hardly
+ * any scan wants them.
  */
 public final class PackedKeys {
   /** The set is cut into parts, so that growing or scanning one is never a noticeable pause. */
   public static final int PARTS = 64;
 
   private final @Nullable PackedPart[] parts = new PackedPart[PARTS];
+  private final @Nullable StandingPart[] standing = new StandingPart[PARTS];
 
   /** Each key counts for its {@link KeyState#chargedSite}. */
   private final SeatBytes bytes;
 
   private int size;
+  private int standingSize;
 
   PackedKeys(SeatBytes bytes) {
     this.bytes = bytes;
@@ -25,24 +28,39 @@ public final class PackedKeys {
 
   /** Stores the state of a key that is not here, unless it is blank. */
   void add(KeyName name, byte[] packed) {
-    if (packed.length > name.prefix.length) {
+    if (packed.length == name.prefix.length) {
+      return;
+    } else if (StandingPart.takes(packed)) {
+      StandingPart part = standing[name.part];
+      if (part == null) {
+        part = new StandingPart((double) name.part / PARTS);
+        standing[name.part] = part;
+      }
+      part.add(name, packed);
+    } else {
       PackedPart part = parts[name.part];
       if (part == null) {
         part = new PackedPart();
         parts[name.part] = part;
       }
       part.add(name, packed);
-      count(packed, 1);
     }
+    count(packed, 1);
   }
 
   int size() {
     return size;
   }
 
+  /** How many keys {@link #forEachIn} passes over. */
+  int sizeFor(IntPredicate flags) {
+    return flags.test(StandingPart.FLAGS) ? size : size - standingSize;
+  }
+
   int touchSlot(KeyName name) {
     PackedPart part = parts[name.part];
-    return part == null ? 0 : part.touchSlot(name);
+    StandingPart claims = standing[name.part];
+    return (part == null ? 0 : part.touchSlot(name)) + (claims == null ? 0 : claims.touch(name));
   }
 
   int touchBytes(KeyName name) {
@@ -52,12 +70,16 @@ public final class PackedKeys {
 
   byte @Nullable [] get(KeyName name) {
     PackedPart part = parts[name.part];
-    return part == null ? null : part.get(name);
+    StandingPart claims = standing[name.part];
+    byte[] packed = part == null ? null : part.get(name);
+    return packed != null || claims == null ? packed : claims.get(name);
   }
 
   byte @Nullable [] remove(KeyName name) {
     PackedPart part = parts[name.part];
+    StandingPart claims = standing[name.part];
     byte[] packed = part == null ? null : part.remove(name);
+    packed = packed != null || claims == null ? packed : claims.remove(name);
     if (packed != null) {
       count(packed, -1);
     }
@@ -70,10 +92,14 @@ public final class PackedKeys {
     if (part != null) {
       part.forEach(flags, visitor);
     }
+    StandingPart claims = standing[number];
+    if (claims != null && flags.test(StandingPart.FLAGS)) {
+      claims.forEach(visitor);
+    }
   }
 
   static long heapBytes(byte[] packed) {
-    return PackedPart.heapBytes(packed);
+    return StandingPart.takes(packed) ? StandingPart.heapBytes(packed) : PackedPart.heapBytes(packed);
   }
 
   static int partOf(byte[] prefix) {
@@ -82,6 +108,7 @@ public final class PackedKeys {
 
   private void count(byte[] packed, int sign) {
     size += sign;
+    standingSize += StandingPart.takes(packed) ? sign : 0;
     bytes.add(KeyStateCodec.chargedSeatOf(packed), sign * heapBytes(packed));
   }
 

@@ -123,10 +123,14 @@ final class PackedPart {
     return -1;
   }
 
-  /** Each size has its own order, or keys that are copied from a larger table would pile up. */
   private int homeOf(int hash) {
-    int mixed = hash * (2 * slots.length + 1) * 0x9E3779B9;
-    return (int) (Integer.toUnsignedLong(mixed) * slots.length >>> Integer.SIZE);
+    return homeOf(hash, slots.length);
+  }
+
+  /** Each size has its own order, or keys that are copied from a larger table would pile up. */
+  static int homeOf(int hash, int places) {
+    int mixed = hash * (2 * places + 1) * 0x9E3779B9;
+    return (int) (Integer.toUnsignedLong(mixed) * places >>> Integer.SIZE);
   }
 
   private int after(int slot) {
