@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.dispatch;
 
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
@@ -23,8 +26,10 @@ final class LaneEntry {
   /** When each site that is left out came back from the absence in which it missed the rule. */
   private final Map<RuleAtSite, Long> returnBeats = new HashMap<>();
 
-  /** The report that followed each last announcement. */
-  private final Map<RuleAtSite, Long> announcedBefore = new HashMap<>();
+  /** By rule and seat, the report that followed each last announcement. */
+  private final Int2ObjectMap<long[]> announcedBefore = new Int2ObjectOpenHashMap<>();
+
+  private final int seats;
 
   final List<SiteId> covered;
   Lane lane;
@@ -32,6 +37,7 @@ final class LaneEntry {
 
   LaneEntry(Lane lane, SiteIds sites, Roster roster) {
     this.lane = lane;
+    this.seats = sites.seats();
     this.covered = sites.all().stream().filter(site -> lane.covers(site.name())).toList();
     this.allowances = new Allowances(sites, roster);
   }
@@ -58,14 +64,19 @@ final class LaneEntry {
   }
 
   void onAnnounced(int rule, SiteId site, long nextReport) {
-    if (announcedBefore.put(new RuleAtSite(rule, site), nextReport) == null
-        && announcedBefore.size() > 2 * covered.size() * lane.members().size()) {
-      announcedBefore.keySet().removeIf(it -> lane.member(it.rule()) == null);
+    long[] bySeat = announcedBefore.get(rule);
+    if (bySeat == null) {
+      announcedBefore.keySet().removeIf((int id) -> lane.member(id) == null);
+      bySeat = new long[seats];
+      Arrays.fill(bySeat, Long.MIN_VALUE);
+      announcedBefore.put(rule, bySeat);
     }
+    bySeat[site.seat()] = nextReport;
   }
 
   long announcedBefore(LaneRule rule, SiteId site) {
-    return announcedBefore.getOrDefault(new RuleAtSite(rule.id(), site), Long.MIN_VALUE);
+    long[] bySeat = announcedBefore.get(rule.id());
+    return bySeat == null ? Long.MIN_VALUE : bySeat[site.seat()];
   }
 
   void forEachAnnouncement(BiConsumer<SiteId, Statement.Allowance> action) {

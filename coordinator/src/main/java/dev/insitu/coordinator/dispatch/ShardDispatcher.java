@@ -435,7 +435,9 @@ public final class ShardDispatcher {
                         own.statements, own.lookedUp, known, contexts, Shards.contains(moved, id)),
                     nowMs,
                     () -> release(own));
-            own.rescans.values().forEach(shards.get(id)::rescan);
+            if (!own.rescans.isEmpty()) {
+              shards.get(id).rescan(List.copyOf(own.rescans.values()));
+            }
           });
     }
     withStatements &= owned & ~due;

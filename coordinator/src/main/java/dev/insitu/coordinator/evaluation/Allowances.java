@@ -1,5 +1,9 @@
 package dev.insitu.coordinator.evaluation;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.Comparator;
+import java.util.Objects;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
@@ -20,24 +24,67 @@ import org.jspecify.annotations.Nullable;
 
 /** The allowances and watermarks that the sites have announced in one lane. Immutable. */
 public final class Allowances {
-  /**
-   * @param opened how many sites have announced one
-   * @param allowing the sites whose allowance is above nothing at some time; often there are none
-   * @param crowds how many of those have each allowance
-   * @param partOfHit the most that all of them give toward a hit
-   * @param watermarks those that say more than {@link RuleWatermark#CURRENT}
-   * @param leastBeat the least beat among the watermarks
-   * @param keptFromMs see {@link #keptFromMs}
-   */
-  private record OfRule(
-      @Nullable Steps[] bySeat,
-      int opened,
-      List<SiteId> allowing,
-      Map<Steps, Integer> crowds,
-      double partOfHit,
-      Map<SiteId, RuleWatermark> watermarks,
-      long leastBeat,
-      Map<SiteId, Long> keptFromMs) {}
+  /** One rule's allowances. What evaluations ask of them is worked out when the first does. */
+  private static final class Levels {
+    final BySeat<Steps> bySite;
+
+    /** The most that all of them give toward a hit. */
+    final double partOfHit;
+
+    /** The sites whose allowance is above nothing at some time; often there are none. */
+    final Supplier<List<SiteId>> allowing = once(this::findAllowing);
+
+    /** How many of those have each allowance. */
+    final Supplier<Map<Steps, Integer>> crowds = once(this::countCrowds);
+
+    Levels(BySeat<Steps> bySite, double partOfHit) {
+      this.bySite = bySite;
+      this.partOfHit = partOfHit;
+    }
+
+    private List<SiteId> findAllowing() {
+      List<SiteId> sites = new ArrayList<>();
+      bySite.forEach(
+          (site, allowance) -> {
+            if (!allowance.equals(Steps.NONE)) {
+              sites.add(site);
+            }
+          });
+      return sites;
+    }
+
+    private Map<Steps, Integer> countCrowds() {
+      Map<Steps, Integer> counts = new LinkedHashMap<>();
+      bySite.forEach((site, allowance) -> counts.merge(allowance, 1, Integer::sum));
+      counts.remove(Steps.NONE);
+      return counts;
+    }
+  }
+
+  /** One rule's watermarks that say more than {@link RuleWatermark#CURRENT}. */
+  private static final class Watermarks {
+    record Lag(SiteId site, long beat) {}
+
+    final BySeat<RuleWatermark> bySite;
+    final int lagging;
+
+    /** The least beat comes first. */
+    final Supplier<List<Lag>> lags = once(this::sortLags);
+
+    Watermarks(BySeat<RuleWatermark> bySite, int lagging) {
+      this.bySite = bySite;
+      this.lagging = lagging;
+    }
+
+    private List<Lag> sortLags() {
+      List<Lag> all = new ArrayList<>();
+      bySite.forEach((site, watermark) -> all.add(new Lag(site, watermark.beat())));
+      all.sort(Comparator.comparingLong(Lag::beat));
+      return all;
+    }
+  }
+
+  private record OfRule(Levels levels, Watermarks watermarks, Map<SiteId, Long> keptFromMs) {}
 
   private final Roster roster;
   private final OfRule none;
@@ -50,13 +97,8 @@ public final class Allowances {
     this(
         roster,
         new OfRule(
-            new Steps[sites.seats()],
-            0,
-            List.of(),
-            Map.of(),
-            0,
-            Map.of(),
-            Long.MAX_VALUE,
+            new Levels(new BySeat<>(sites.seats()), 0),
+            new Watermarks(new BySeat<>(sites.seats()), 0),
             Map.of()),
         new Int2ObjectOpenHashMap<>(0),
         Map.of());
@@ -80,42 +122,22 @@ public final class Allowances {
 
   /** Null until the site has opened the rule, and this coordinator has heard so. */
   public @Nullable Steps of(LaneRule rule, SiteId site) {
-    return of(rule).bySeat()[site.seat()];
+    return of(rule).levels().bySite.get(site);
   }
 
   public Allowances with(Lane lane, LaneRule rule, SiteId site, Steps allowance) {
     OfRule before = of(rule);
-    @Nullable Steps[] bySeat = before.bySeat().clone();
-    Steps old = bySeat[site.seat()];
-    bySeat[site.seat()] = allowance;
-    List<SiteId> allowing = new ArrayList<>(before.allowing());
-    allowing.remove(site);
-    Map<Steps, Integer> crowds = new LinkedHashMap<>(before.crowds());
-    if (old != null) {
-      leave(crowds, old);
-    }
-    if (!allowance.equals(Steps.NONE)) {
-      crowds.merge(allowance, 1, Integer::sum);
-      allowing.add(site);
-    }
+    Steps old = of(rule, site);
     double part =
-        before.partOfHit() + partOfHit(rule, allowance) - (old == null ? 0 : partOfHit(rule, old));
-    return with(
-        lane,
-        rule,
-        new OfRule(
-            bySeat,
-            before.opened() + (old == null ? 1 : 0),
-            allowing,
-            crowds,
-            part,
-            before.watermarks(),
-            before.leastBeat(),
-            before.keptFromMs()));
+        before.levels().partOfHit
+            + partOfHit(rule, allowance)
+            - (old == null ? 0 : partOfHit(rule, old));
+    Levels levels = new Levels(before.levels().bySite.with(site, allowance), part);
+    return with(lane, rule, new OfRule(levels, before.watermarks(), before.keptFromMs()));
   }
 
   public RuleWatermark watermarkOf(LaneRule rule, SiteId site) {
-    return of(rule).watermarks().getOrDefault(site, RuleWatermark.CURRENT);
+    return Objects.requireNonNullElse(of(rule).watermarks().bySite.get(site), RuleWatermark.CURRENT);
   }
 
   /**
@@ -128,25 +150,16 @@ public final class Allowances {
 
   public Allowances with(Lane lane, LaneRule rule, SiteId site, RuleWatermark watermark) {
     OfRule before = of(rule);
-    Map<SiteId, RuleWatermark> watermarks = new HashMap<>(before.watermarks());
-    watermarks.put(site, watermark);
-    watermarks.remove(site, RuleWatermark.CURRENT);
-    long leastBeat =
-        watermarks.values().stream()
-            .mapToLong(RuleWatermark::beat)
-            .reduce(Long.MAX_VALUE, Math::min);
-    return with(
-        lane,
-        rule,
-        new OfRule(
-            before.bySeat(),
-            before.opened(),
-            before.allowing(),
-            before.crowds(),
-            before.partOfHit(),
-            watermarks,
-            leastBeat,
-            before.keptFromMs()));
+    Watermarks watermarks =
+        new Watermarks(
+            before
+                .watermarks()
+                .bySite
+                .with(site, watermark.equals(RuleWatermark.CURRENT) ? null : watermark),
+            before.watermarks().lagging
+                + (watermark.lags() ? 1 : 0)
+                - (watermarkOf(rule, site).lags() ? 1 : 0));
+    return with(lane, rule, new OfRule(before.levels(), watermarks, before.keptFromMs()));
   }
 
   /**
@@ -161,18 +174,7 @@ public final class Allowances {
     OfRule before = of(rule);
     Map<SiteId, Long> kept = new LinkedHashMap<>(before.keptFromMs());
     kept.put(site, fromMs);
-    return with(
-        lane,
-        rule,
-        new OfRule(
-            before.bySeat(),
-            before.opened(),
-            before.allowing(),
-            before.crowds(),
-            before.partOfHit(),
-            before.watermarks(),
-            before.leastBeat(),
-            kept));
+    return with(lane, rule, new OfRule(before.levels(), before.watermarks(), kept));
   }
 
   /** The sites whose backlog for the rule holds up only the matches that need them. */
@@ -185,9 +187,12 @@ public final class Allowances {
   }
 
   public Allowances withLeftOut(Lane lane, LaneRule rule, SiteId site, boolean out) {
-    Set<SiteId> sites = new HashSet<>(leftOut(rule));
-    if (!(out ? sites.add(site) : sites.remove(site))) {
+    if (leftOut(rule).contains(site) == out) {
       return this;
+    }
+    Set<SiteId> sites = new HashSet<>(leftOut(rule));
+    if (!sites.remove(site)) {
+      sites.add(site);
     }
     Map<Integer, Set<SiteId>> changed = new HashMap<>(leftOut);
     changed.put(rule.id(), sites);
@@ -197,19 +202,26 @@ public final class Allowances {
 
   /** The least beat that the rule has reached where it lags, or {@link Long#MAX_VALUE}. */
   public long laggingBeat(LaneRule rule, Set<SiteId> without) {
-    OfRule known = of(rule);
-    return without.isEmpty() || known.leastBeat() == Long.MAX_VALUE
-        ? known.leastBeat()
-        : known.watermarks().entrySet().stream()
-            .filter(site -> !without.contains(site.getKey()))
-            .mapToLong(site -> site.getValue().beat())
-            .reduce(Long.MAX_VALUE, Math::min);
+    if (lagsAnywhere(rule)) {
+      for (Watermarks.Lag lag : of(rule).watermarks().lags.get()) {
+        if (!without.contains(lag.site())) {
+          return lag.beat();
+        }
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  /** Whether the rule lags at some site. */
+  public boolean lagsAnywhere(LaneRule rule) {
+    return of(rule).watermarks().lagging > 0;
   }
 
   private Allowances with(Lane lane, LaneRule rule, OfRule later) {
     Int2ObjectOpenHashMap<OfRule> changed = byRule.clone();
-    changed.keySet().removeIf((int id) -> lane.member(id) == null);
-    changed.put(rule.id(), later);
+    if (changed.put(rule.id(), later) == null || changed.size() > lane.members().size()) {
+      changed.keySet().removeIf((int id) -> id != rule.id() && lane.member(id) == null);
+    }
     return new Allowances(roster, none, changed, leftOut);
   }
 
@@ -220,23 +232,22 @@ public final class Allowances {
   }
 
   public List<SiteId> allowing(LaneRule rule) {
-    return of(rule).allowing();
+    return of(rule).levels().allowing.get();
   }
 
   /** How many sites have each allowance that is above nothing at some time. */
   public Map<Steps, Integer> crowds(LaneRule rule) {
-    return of(rule).crowds();
+    return of(rule).levels().crowds.get();
   }
 
   /** The same without these sites. */
   Map<Steps, Integer> crowdsWithout(LaneRule rule, Set<SiteId> sites) {
-    OfRule known = of(rule);
-    if (known.crowds().isEmpty()) {
+    if (crowds(rule).isEmpty()) {
       return Map.of();
     }
-    Map<Steps, Integer> rest = new LinkedHashMap<>(known.crowds());
+    Map<Steps, Integer> rest = new LinkedHashMap<>(crowds(rule));
     for (SiteId site : sites) {
-      Steps allowance = known.bySeat()[site.seat()];
+      Steps allowance = of(rule, site);
       if (allowance != null) {
         leave(rest, allowance);
       }
@@ -249,15 +260,28 @@ public final class Allowances {
   }
 
   int opened(LaneRule rule) {
-    return of(rule).opened();
+    return of(rule).levels().bySite.size();
   }
 
   double partOfHit(LaneRule rule) {
-    return of(rule).partOfHit();
+    return of(rule).levels().partOfHit;
   }
 
   private OfRule of(LaneRule rule) {
     return byRule.getOrDefault(rule.id(), none);
+  }
+
+  /** Threads that ask at the same time may each work it out. */
+  private static <T> Supplier<T> once(Supplier<T> work) {
+    AtomicReference<T> kept = new AtomicReference<>();
+    return () -> {
+      T known = kept.get();
+      if (known == null) {
+        known = work.get();
+        kept.set(known);
+      }
+      return known;
+    };
   }
 
   private static double partOfHit(LaneRule rule, Steps allowance) {

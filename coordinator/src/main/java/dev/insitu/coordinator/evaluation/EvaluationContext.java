@@ -199,7 +199,7 @@ public record EvaluationContext(
 
   /** Whether the rule lags at some site, heard or not. */
   public boolean lagsAnywhere(LaneRule rule) {
-    return allowances.laggingBeat(rule, Set.of()) < Long.MAX_VALUE;
+    return allowances.lagsAnywhere(rule);
   }
 
   /** Whether the rule has the lane's watermark. */

@@ -171,7 +171,7 @@ public final class Frontiers {
     for (EvaluationContext context : dispatcher.contexts(nowMs)) {
       for (LaneRule rule : context.lane().members()) {
         Member member = new Member(context.lane().id(), rule.id());
-        boolean lags = context.allowances().laggingBeat(rule, Set.of()) < Long.MAX_VALUE;
+        boolean lags = context.lagsAnywhere(rule);
         if (lags && (rule.isPreparing() || rule.mayLag(nowMs) || excused.contains(member))) {
           stillExcused.add(member);
         }

@@ -60,12 +60,16 @@ public final class LaneState {
   private final PullPacer pacer = new PullPacer(this);
 
   private EvaluationContext context;
+  private ClaimScreen screen;
 
   /** By rule id, when this shard saw its last lag begin. */
   private final Map<Integer, Long> lagBeganMs = new HashMap<>(0);
 
   /** Whether some unheard site may have said things that never came here. */
   private boolean lacksAnUnheardSite;
+
+  /** Whether {@link #mayLackSentEvents} holds for any rule. Null until that is asked. */
+  private @Nullable Boolean anyMayLackSentEvents;
 
   /** How late pushed events have lately been. It fades as fast as time passes. */
   private long latenessMs;
@@ -90,6 +94,7 @@ public final class LaneState {
       KeyCoverage coverage,
       @Nullable LaneState earlier) {
     this.context = context;
+    this.screen = new ClaimScreen(context);
     this.memory = environment.memory();
     this.store =
         earlier != null
@@ -153,8 +158,15 @@ public final class LaneState {
       }
       lagBeganMs.keySet().removeIf(id -> later.lane().member(id) == null);
     }
+    boolean isSame = before == later.lane() && context.allowances() == later.allowances();
+    boolean lacked = lacksAnUnheardSite;
+    boolean hearsSame = context.unheard().equals(later.unheard());
     context = later;
+    screen = isSame ? screen : new ClaimScreen(later);
     lacksAnUnheardSite = lacksAnUnheardSite();
+    if (!isSame || !hearsSame || lacked != lacksAnUnheardSite) {
+      anyMayLackSentEvents = null;
+    }
     if (before != later.lane()) {
       leftovers.onChanged(before);
       unheardEvents.onChanged(later.lane());
@@ -612,11 +624,12 @@ public final class LaneState {
     return rulesInDoubt(state, ends, lane().members());
   }
 
-  /** Whether that holds for any of these rules. Weighing also tells whether the key is notable. */
-  public boolean isInDoubt(String key, Span ends, List<LaneRule> rules) {
+  /** Those of them that are among these. Weighing also tells whether the key is notable. */
+  public List<LaneRule> rulesInDoubt(String key, Span ends, List<LaneRule> rules) {
     Span evaluated = ends.within(context.horizonMs(), Time.MAX_TIME - 1);
-    return !evaluated.isEmpty()
-        && store.weigh(key, state -> !rulesInDoubt(state, evaluated, rules).isEmpty());
+    return evaluated.isEmpty()
+        ? List.of()
+        : store.weigh(key, state -> rulesInDoubt(state, evaluated, rules));
   }
 
   public List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
@@ -631,17 +644,36 @@ public final class LaneState {
     if (lacksAnUnheardSite) {
       coverage.deferred().addKey(state.key, ends);
     }
+    boolean mayBeMarked = anyMayLackSentEvents() && unheardEvents.knowsOf(state.key, span, context);
+    List<LaneRule> near = mayBeMarked ? lane().members() : screen.rulesToWeigh(state, span);
     List<LaneRule> doubted = new ArrayList<>(0);
-    for (LaneRule rule : rules) {
+    for (LaneRule rule : among(rules, near)) {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
       if (!own.isEmpty()
           && (!isPlainlyClear(state, rule, own, budgets.get())
-              || (mayLackSentEvents(rule)
+              || (mayBeMarked && mayLackSentEvents(rule)
                   && isMarked(state.key, rule, own.events(rule.withinMs()))))) {
         doubted.add(rule);
       }
     }
     return doubted;
+  }
+
+  private List<LaneRule> among(List<LaneRule> some, List<LaneRule> others) {
+    int all = lane().members().size();
+    if (some.size() == all || others.size() == all) {
+      return some.size() == all ? others : some;
+    }
+    List<LaneRule> both = new ArrayList<>(others);
+    both.removeIf(rule -> !some.contains(rule));
+    return both;
+  }
+
+  private boolean anyMayLackSentEvents() {
+    if (anyMayLackSentEvents == null) {
+      anyMayLackSentEvents = lane().members().stream().anyMatch(this::mayLackSentEvents);
+    }
+    return anyMayLackSentEvents;
   }
 
   /** Whether the keys' states may neither have nor bound some event that an unheard site sent. */

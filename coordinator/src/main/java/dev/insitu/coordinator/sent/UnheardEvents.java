@@ -198,6 +198,11 @@ public final class UnheardEvents {
     return trace != null && !marksOf(trace, rule, span, context, mark -> false).isEmpty();
   }
 
+  /** False if the key {@link #isMarked} under no rule. */
+  public boolean knowsOf(String key, Span span, EvaluationContext context) {
+    return traceOf(key, span, context) != null;
+  }
+
   private @Nullable KeyTrace traceOf(String key, Span span, EvaluationContext context) {
     if (context.unheard().isEmpty()) {
       return null;

@@ -174,14 +174,18 @@ public final class Shard {
   }
 
   public void rescan(RescanRequest request) {
-    postedRescans.add(request.scope());
+    rescan(List.of(request));
+  }
+
+  public void rescan(List<RescanRequest> requests) {
+    requests.forEach(request -> postedRescans.add(request.scope()));
     post(
         () -> {
           if (processor != null) {
-            processor.rescan(request);
+            requests.forEach(processor::rescan);
             rescanning = processor.unfinishedRescans();
           }
-          postedRescans.remove();
+          requests.forEach(request -> postedRescans.remove());
         });
   }
 

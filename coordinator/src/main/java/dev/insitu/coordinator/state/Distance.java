@@ -77,6 +77,10 @@ final class Distance {
     return timeMs <= unchangedUntilMs;
   }
 
+  boolean hasHeadroom() {
+    return headroom != null;
+  }
+
   double part() {
     return part;
   }

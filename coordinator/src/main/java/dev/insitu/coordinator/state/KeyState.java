@@ -219,7 +219,7 @@ public final class KeyState {
     return eventsFrom(Time.MAX_TIME).size() + (older == null ? 0 : older.unread());
   }
 
-  boolean hasEvents() {
+  public boolean hasEvents() {
     return eventCount() > 0;
   }
 

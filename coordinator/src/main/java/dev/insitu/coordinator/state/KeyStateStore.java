@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import java.util.function.Function;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -160,10 +161,10 @@ public final class KeyStateStore {
   }
 
   /** Shows a key to a weigher. It is packed anew only if that makes it notable. */
-  public boolean weigh(String key, Predicate<KeyState> weigher) {
+  public <T> T weigh(String key, Function<KeyState, T> weigher) {
     KeyState seen = peek(key);
     boolean wasNotable = seen.notable;
-    boolean result = weigher.test(seen);
+    T result = weigher.apply(seen);
     if (seen.notable != wasNotable && objects.get(key) == null) {
       KeyState state = open(key);
       state.notable = true;

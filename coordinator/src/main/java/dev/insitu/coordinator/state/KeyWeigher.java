@@ -25,7 +25,15 @@ public final class KeyWeigher {
   /** More events than this are weighed only by an evaluation. */
   static final int MOST_EVENTS = 1024;
 
+  /** So few events are weighed again sooner than their distance is found among many rules'. */
+  private static final int FEW_EVENTS = 4;
+
   private KeyWeigher() {}
+
+  /** Whether so much is less than a hit needs, in whichever order it was added up. */
+  public static boolean fallsShort(double part) {
+    return part < WHOLE - 1e-9;
+  }
 
   /**
    * Whether the key's {@link Distance} rules out a hit in these windows.
@@ -147,7 +155,9 @@ public final class KeyWeigher {
       return null;
     }
     Distance distance = Distance.of(rule, span.firstMs(), pushed, unseen, work);
-    if (!key.isPaged() && PushedEvent.indexOf(newer, span.lastMs() + 1) == newer.size()) {
+    if ((pushed.size() > FEW_EVENTS || distance.hasHeadroom())
+        && !key.isPaged()
+        && PushedEvent.indexOf(newer, span.lastMs() + 1) == newer.size()) {
       key.distances.removeIf(earlier -> earlier.rule == rule.id());
       key.distances.add(distance);
     }

@@ -1,0 +1,60 @@
+package dev.insitu.coordinator.evaluation;
+
+import dev.insitu.coordinator.state.SiteId;
+import java.util.Arrays;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An immutable map from sites. A change copies only one short row and the list of rows, so that all
+ * of a thousand sites can speak in one beat.
+ */
+final class BySeat<V> {
+  private static final int ROW = 32;
+
+  private record Entry(SiteId site, Object value) {}
+
+  private final @Nullable Entry[][] rows;
+  private final int size;
+
+  BySeat(int seats) {
+    this(new Entry[seats / ROW + 1][], 0);
+    Arrays.fill(rows, new Entry[ROW]);
+  }
+
+  private BySeat(@Nullable Entry[][] rows, int size) {
+    this.rows = rows;
+    this.size = size;
+  }
+
+  int size() {
+    return size;
+  }
+
+  @SuppressWarnings("unchecked")
+  @Nullable V get(SiteId site) {
+    Entry entry = size == 0 ? null : rows[site.seat() / ROW][site.seat() % ROW];
+    return entry == null ? null : (V) entry.value();
+  }
+
+  /** Null removes the site. */
+  BySeat<V> with(SiteId site, @Nullable V value) {
+    @Nullable Entry[][] changed = rows.clone();
+    @Nullable Entry[] row = rows[site.seat() / ROW].clone();
+    row[site.seat() % ROW] = value == null ? null : new Entry(site, value);
+    changed[site.seat() / ROW] = row;
+    return new BySeat<>(changed, size + (value == null ? 0 : 1) - (get(site) == null ? 0 : 1));
+  }
+
+  /** In the order of the seats. */
+  @SuppressWarnings("unchecked")
+  void forEach(BiConsumer<SiteId, V> visitor) {
+    for (int row = 0; row < rows.length && size > 0; row++) {
+      for (Entry entry : rows[row]) {
+        if (entry != null) {
+          visitor.accept(entry.site(), (V) entry.value());
+        }
+      }
+    }
+  }
+}
