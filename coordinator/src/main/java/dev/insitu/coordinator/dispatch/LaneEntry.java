@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.dispatch;
 
+import java.util.Collections;
 import java.util.Arrays;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
@@ -21,10 +22,8 @@ import java.util.function.LongPredicate;
 
 /** A compiled lane, the sites that it covers, and what each has announced for its rules. */
 final class LaneEntry {
-  private record RuleAtSite(int rule, SiteId site) {}
-
-  /** When each site that is left out came back from the absence in which it missed the rule. */
-  private final Map<RuleAtSite, Long> returnBeats = new HashMap<>();
+  /** By rule, when each site that is left out came back from the absence in which it missed the rule. */
+  private final Map<Integer, Map<SiteId, Long>> returnBeats = new HashMap<>();
 
   /** By rule and seat, the report that followed each last announcement. */
   private final Int2ObjectMap<long[]> announcedBefore = new Int2ObjectOpenHashMap<>();
@@ -48,7 +47,7 @@ final class LaneEntry {
    * @param wasAwayAt tests an instant
    */
   void onReturned(SiteId site, long beat, LongPredicate wasAwayAt, boolean isOwner) {
-    returnBeats.keySet().removeIf(missed -> lane.member(missed.rule()) == null);
+    returnBeats.keySet().removeIf(rule -> lane.member(rule) == null);
     for (LaneRule rule : lane.members()) {
       // Only an owner knows what the site has opened. Others find out when they take over.
       boolean missed = wasAwayAt.test(rule.fromMs());
@@ -58,7 +57,7 @@ final class LaneEntry {
               : missed && allowances.watermarkOf(rule, site).lags();
       if (out && lane.covers(site.name())) {
         allowances = allowances.withLeftOut(lane, rule, site, true);
-        returnBeats.put(new RuleAtSite(rule.id(), site), beat);
+        returnBeats.computeIfAbsent(rule.id(), unused -> new HashMap<>()).put(site, beat);
       }
     }
   }
@@ -120,14 +119,14 @@ final class LaneEntry {
   boolean takeProgress(
       LaneRule rule, SiteStream stream, Statement.Allowance allowance, long changedBeat) {
     SiteId site = stream.site;
-    RuleAtSite missed = new RuleAtSite(rule.id(), site);
-    long returnBeat = returnBeats.getOrDefault(missed, changedBeat);
+    Map<SiteId, Long> returns = returnBeats.getOrDefault(rule.id(), Collections.emptyMap());
+    long returnBeat = returns.getOrDefault(site, changedBeat);
     RuleWatermark watermark = allowances.watermarkOf(rule, site);
     // A lag that a new owner finds beyond the site's return may have begun since.
     if (!allowance.watermark().lags()
         || allowances.of(rule, site) == null && allowance.watermark().beat() > returnBeat) {
       allowances = allowances.withLeftOut(lane, rule, site, false);
-      returnBeats.remove(missed);
+      returns.remove(site);
     }
     if (!allowance.watermark().equals(watermark)) {
       stream.worked = true;

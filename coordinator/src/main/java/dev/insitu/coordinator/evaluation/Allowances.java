@@ -67,11 +67,13 @@ public final class Allowances {
 
     final BySeat<RuleWatermark> bySite;
     final int lagging;
+    final long pushRate;
 
     /** The least beat comes first. */
     final Supplier<List<Lag>> lags = once(this::sortLags);
 
-    Watermarks(BySeat<RuleWatermark> bySite, int lagging) {
+    Watermarks(BySeat<RuleWatermark> bySite, int lagging, long pushRate) {
+      this.pushRate = pushRate;
       this.bySite = bySite;
       this.lagging = lagging;
     }
@@ -91,24 +93,24 @@ public final class Allowances {
   private final Int2ObjectOpenHashMap<OfRule> byRule;
 
   /** By the id of the rule. No set is empty. */
-  private final Map<Integer, Set<SiteId>> leftOut;
+  private final Int2ObjectOpenHashMap<BySeat<Boolean>> leftOut;
 
   public Allowances(SiteIds sites, Roster roster) {
     this(
         roster,
         new OfRule(
             new Levels(new BySeat<>(sites.seats()), 0),
-            new Watermarks(new BySeat<>(sites.seats()), 0),
+            new Watermarks(new BySeat<>(sites.seats()), 0, 0),
             Map.of()),
         new Int2ObjectOpenHashMap<>(0),
-        Map.of());
+        new Int2ObjectOpenHashMap<>(0));
   }
 
   private Allowances(
       Roster roster,
       OfRule none,
       Int2ObjectOpenHashMap<OfRule> byRule,
-      Map<Integer, Set<SiteId>> leftOut) {
+      Int2ObjectOpenHashMap<BySeat<Boolean>> leftOut) {
     this.roster = roster;
     this.none = none;
     this.byRule = byRule;
@@ -158,7 +160,8 @@ public final class Allowances {
                 .with(site, watermark.equals(RuleWatermark.CURRENT) ? null : watermark),
             before.watermarks().lagging
                 + (watermark.lags() ? 1 : 0)
-                - (watermarkOf(rule, site).lags() ? 1 : 0));
+                - (watermarkOf(rule, site).lags() ? 1 : 0),
+ before.watermarks().pushRate + watermark.pushRate() - watermarkOf(rule, site).pushRate());
     return with(lane, rule, new OfRule(before.levels(), watermarks, before.keptFromMs()));
   }
 
@@ -179,24 +182,31 @@ public final class Allowances {
 
   /** The sites whose backlog for the rule holds up only the matches that need them. */
   public Set<SiteId> leftOut(LaneRule rule) {
-    return leftOut.getOrDefault(rule.id(), Set.of());
+    BySeat<Boolean> sites = leftOut.get(rule.id());
+    return sites == null ? Set.of() : sites.sites();
   }
 
+  /** It may be false if a site has been left out and taken back between the two. */
+  @SuppressWarnings("ReferenceEquality")
   public boolean leavesOutSameSites(Allowances other) {
-    return leftOut.equals(other.leftOut);
+    return leftOut == other.leftOut || leftOut.isEmpty() && other.leftOut.isEmpty();
   }
 
   public Allowances withLeftOut(Lane lane, LaneRule rule, SiteId site, boolean out) {
     if (leftOut(rule).contains(site) == out) {
       return this;
     }
-    Set<SiteId> sites = new HashSet<>(leftOut(rule));
-    if (!sites.remove(site)) {
-      sites.add(site);
-    }
-    Map<Integer, Set<SiteId>> changed = new HashMap<>(leftOut);
+    BySeat<Boolean> before = leftOut.get(rule.id());
+    BySeat<Boolean> sites =
+        (before != null ? before : none.levels().bySite.<Boolean>emptied()).with(site, out ? true : null);
+    Int2ObjectOpenHashMap<BySeat<Boolean>> changed = leftOut.clone();
     changed.put(rule.id(), sites);
-    changed.entrySet().removeIf(it -> it.getValue().isEmpty() || lane.member(it.getKey()) == null);
+    if (before == null || sites.size() == 0) {
+      changed.keySet().removeIf((int id) -> lane.member(id) == null);
+    }
+    if (sites.size() == 0) {
+      changed.remove(rule.id());
+    }
     return new Allowances(roster, none, byRule, changed);
   }
 
@@ -210,6 +220,15 @@ public final class Allowances {
       }
     }
     return Long.MAX_VALUE;
+  }
+
+  /** How many events a second the rule needs of all but these sites. */
+  public long pushRate(LaneRule rule, Set<SiteId> without) {
+    long rate = of(rule).watermarks().pushRate;
+    for (SiteId site : rate == 0 ? Set.<SiteId>of() : without) {
+      rate -= watermarkOf(rule, site).pushRate();
+    }
+    return rate;
   }
 
   /** Whether the rule lags at some site. */

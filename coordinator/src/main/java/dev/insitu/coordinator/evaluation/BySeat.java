@@ -1,5 +1,11 @@
 package dev.insitu.coordinator.evaluation;
 
+import java.util.Set;
+import java.util.AbstractSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.ArrayList;
+import java.util.Collections;
 import dev.insitu.coordinator.state.SiteId;
 import java.util.Arrays;
 import java.util.function.BiConsumer;
@@ -27,6 +33,11 @@ final class BySeat<V> {
     this.size = size;
   }
 
+  /** An empty one for the same seats. */
+  <W> BySeat<W> emptied() {
+    return new BySeat<>((rows.length - 1) * ROW);
+  }
+
   int size() {
     return size;
   }
@@ -44,6 +55,28 @@ final class BySeat<V> {
     row[site.seat() % ROW] = value == null ? null : new Entry(site, value);
     changed[site.seat() / ROW] = row;
     return new BySeat<>(changed, size + (value == null ? 0 : 1) - (get(site) == null ? 0 : 1));
+  }
+
+  /** A view, in the order of the seats. */
+  Set<SiteId> sites() {
+    return new AbstractSet<>() {
+      @Override
+      public int size() {
+        return size;
+      }
+
+      @Override
+      public boolean contains(Object other) {
+        return other instanceof SiteId site && get(site) != null;
+      }
+
+      @Override
+      public Iterator<SiteId> iterator() {
+        List<SiteId> all = new ArrayList<>(size);
+        BySeat.this.forEach((site, value) -> all.add(site));
+        return Collections.unmodifiableList(all).iterator();
+      }
+    };
   }
 
   /** In the order of the seats. */

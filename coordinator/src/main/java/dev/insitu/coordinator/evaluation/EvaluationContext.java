@@ -202,6 +202,18 @@ public record EvaluationContext(
     return allowances.lagsAnywhere(rule);
   }
 
+  /** Whether some unheard site has yet to go through its events for the rule. */
+  public boolean isUncheckedWhereUnheard(LaneRule rule) {
+    if (allowances.opened(rule) < covered.size() || lagsAnywhere(rule)) {
+      for (SiteId site : unheard) {
+        if (allowances.isUnchecked(rule, site)) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
   /** Whether the rule has the lane's watermark. */
   public boolean keepsUp(LaneRule rule) {
     return !isOpening(rule) && !lags(rule);

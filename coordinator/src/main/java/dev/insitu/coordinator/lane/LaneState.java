@@ -678,12 +678,7 @@ public final class LaneState {
 
   /** Whether the keys' states may neither have nor bound some event that an unheard site sent. */
   private boolean mayLackSentEvents(LaneRule rule) {
-    for (SiteId site : context.unheard()) {
-      if (lacksAnUnheardSite || context.allowances().isUnchecked(rule, site)) {
-        return true;
-      }
-    }
-    return false;
+    return lacksAnUnheardSite || context.isUncheckedWhereUnheard(rule);
   }
 
   private boolean lacksAnUnheardSite() {

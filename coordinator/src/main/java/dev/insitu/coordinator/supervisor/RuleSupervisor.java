@@ -342,6 +342,16 @@ public final class RuleSupervisor {
   private Assessment assess(
       EvaluationContext context, LaneRule member, long behindSinceMs, Watch watch) {
     long nowMs = context.nowMs();
+    boolean prepared =
+        context.keepsUp(member)
+            && !(member.isPreparing() && shards.isRescanning(context.lane().id(), member.id()));
+    String lack =
+        MissingEvents.refusal(
+            context, member, shards.compiledLanes(), prepared || isOverdue(member, nowMs));
+    double cost = costOf(context, member, context.allowances().pushRate(member, context.unheard()));
+    if (prepared) {
+      return new Assessment(100, Time.MAX_TIME, cost, lack);
+    }
     List<SiteId> heard = context.covered().stream().filter(context::hears).toList();
     long sinceMs = Time.MAX_TIME;
     long percents = 0;
@@ -357,17 +367,11 @@ public final class RuleSupervisor {
         sinceMs = Math.min(sinceMs, Math.min(behindSinceMs, nowMs));
       }
     }
-    boolean prepared =
-        context.keepsUp(member)
-            && !(member.isPreparing() && shards.isRescanning(context.lane().id(), member.id()));
-    String lack =
-        MissingEvents.refusal(
-            context, member, shards.compiledLanes(), prepared || isOverdue(member, nowMs));
     return new Assessment(
-        prepared ? 100 : (int) Math.min(99, percents / Math.max(1, heard.size())),
+        (int) Math.min(99, percents / Math.max(1, heard.size())),
         member.isPreparing() ? Time.MAX_TIME : sinceMs,
-        costOf(context, member, pushRates.values().stream().mapToLong(Integer::longValue).sum()),
-        lack != null || prepared ? lack : refusal(member, pushRates, watch, nowMs));
+        cost,
+        lack != null ? lack : refusal(member, pushRates, watch, nowMs));
   }
 
   private double costOf(EvaluationContext context, LaneRule member, long measured) {
