@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import java.util.stream.Stream;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.Comparator;
@@ -26,37 +27,37 @@ import org.jspecify.annotations.Nullable;
 public final class Allowances {
   /** One rule's allowances. What evaluations ask of them is worked out when the first does. */
   private static final class Levels {
-    final BySeat<Steps> bySite;
+    record Announced(SiteId site, Steps allowance, long number) {}
+
+    final BySeat<Announced> bySite;
+    final long announcements;
 
     /** The most that all of them give toward a hit. */
     final double partOfHit;
 
     /** The sites whose allowance is above nothing at some time; often there are none. */
-    final Supplier<List<SiteId>> allowing = once(this::findAllowing);
+    final Supplier<List<SiteId>> allowing = once(() -> inOrder().map(Announced::site).toList());
 
     /** How many of those have each allowance. */
     final Supplier<Map<Steps, Integer>> crowds = once(this::countCrowds);
 
-    Levels(BySeat<Steps> bySite, double partOfHit) {
+    Levels(BySeat<Announced> bySite, long announcements, double partOfHit) {
+ this.announcements = announcements;
       this.bySite = bySite;
       this.partOfHit = partOfHit;
     }
 
-    private List<SiteId> findAllowing() {
-      List<SiteId> sites = new ArrayList<>();
-      bySite.forEach(
-          (site, allowance) -> {
-            if (!allowance.equals(Steps.NONE)) {
-              sites.add(site);
-            }
-          });
-      return sites;
+    private Stream<Announced> inOrder() {
+      List<Announced> all = new ArrayList<>();
+      bySite.forEach((site, announced) -> all.add(announced));
+      return all.stream()
+          .filter(it -> !it.allowance().equals(Steps.NONE))
+          .sorted(Comparator.comparingLong(Announced::number));
     }
 
     private Map<Steps, Integer> countCrowds() {
       Map<Steps, Integer> counts = new LinkedHashMap<>();
-      bySite.forEach((site, allowance) -> counts.merge(allowance, 1, Integer::sum));
-      counts.remove(Steps.NONE);
+      inOrder().forEach(it -> counts.merge(it.allowance(), 1, Integer::sum));
       return counts;
     }
   }
@@ -99,7 +100,7 @@ public final class Allowances {
     this(
         roster,
         new OfRule(
-            new Levels(new BySeat<>(sites.seats()), 0),
+            new Levels(new BySeat<>(sites.seats()), 0, 0),
             new Watermarks(new BySeat<>(sites.seats()), 0, 0),
             Map.of()),
         new Int2ObjectOpenHashMap<>(0),
@@ -124,7 +125,8 @@ public final class Allowances {
 
   /** Null until the site has opened the rule, and this coordinator has heard so. */
   public @Nullable Steps of(LaneRule rule, SiteId site) {
-    return of(rule).levels().bySite.get(site);
+    Levels.Announced last = of(rule).levels().bySite.get(site);
+    return last == null ? null : last.allowance();
   }
 
   public Allowances with(Lane lane, LaneRule rule, SiteId site, Steps allowance) {
@@ -134,7 +136,9 @@ public final class Allowances {
         before.levels().partOfHit
             + partOfHit(rule, allowance)
             - (old == null ? 0 : partOfHit(rule, old));
-    Levels levels = new Levels(before.levels().bySite.with(site, allowance), part);
+    long number = before.levels().announcements + 1;
+    Levels.Announced announced = new Levels.Announced(site, allowance, number);
+    Levels levels = new Levels(before.levels().bySite.with(site, announced), number, part);
     return with(lane, rule, new OfRule(levels, before.watermarks(), before.keptFromMs()));
   }
 
