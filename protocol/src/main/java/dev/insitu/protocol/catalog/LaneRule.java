@@ -55,6 +55,7 @@ public final class LaneRule {
   private final double[] shares;
   private final Projection columns;
   private final boolean certain;
+  private final boolean isShadow;
   private final Relevance relevance;
 
   public LaneRule(LaneSpec.Member spec, Rule rule) {
@@ -66,6 +67,7 @@ public final class LaneRule {
     this.triedSinceMs = triedSinceMs;
     this.spec = spec;
     this.rule = rule;
+    this.isShadow = Shadow.isShadow(rule.name());
     this.reachMs = rule.reachMs();
     this.compiled = compiled;
     this.evaluator = compiled.evaluator;
@@ -140,7 +142,7 @@ public final class LaneRule {
    * anew. A shadow always gives way.
    */
   public boolean mayLag(long nowMs) {
-    return triedSinceMs > nowMs - Time.PROBATION_MS || Shadow.isShadow(rule.name());
+    return triedSinceMs > nowMs - Time.PROBATION_MS || isShadow;
   }
 
   /** The first window end that it no longer answers for. */

@@ -27,6 +27,9 @@ public final class LoadEstimator {
   private static final int LARGEST_SAMPLE = 32;
   private static final int EVENTS_PER_SAMPLE = 8;
 
+  /** A sample is tested under each rule. With more than that for each event, fewer are taken. */
+  private static final int TESTS_FOR_SAMPLES = 4;
+
   /** What storing and indexing an event costs, besides the rules' tests. */
   private static final int EVENT_UNITS = 300;
 
@@ -60,8 +63,9 @@ public final class LoadEstimator {
             .filter(cache -> cache.lane().stream().reads(batch.stream().name()))
             .toList();
     UnaryOperator<Event> preview = state.store().preview(batch.stream());
-    int wanted =
-        Math.min(LARGEST_SAMPLE, (events.size() + EVENTS_PER_SAMPLE - 1) / EVENTS_PER_SAMPLE);
+    int rules = lanes.stream().mapToInt(cache -> cache.rules().size()).sum();
+    int spacing = Math.max(EVENTS_PER_SAMPLE, rules / TESTS_FOR_SAMPLES);
+    int wanted = Math.min(LARGEST_SAMPLE, (events.size() + spacing - 1) / spacing);
     Map<String, Long> unitsByRule = new TreeMap<>();
     Map<LaneKey, Integer> pushesByKey = new HashMap<>();
     int eventsPerSample = events.size() / Math.max(1, wanted);

@@ -227,6 +227,59 @@ public final class EventWeigher {
     return sums;
   }
 
+  /** The weights of a few events, each worked out when the first rule asks for it. */
+  final class Few {
+    private final List<SavedEvent> events;
+
+    // Sets of the events, by condition and by subject.
+    private final int[] tried = new int[tested.length];
+    private final int[] holding = new int[tested.length];
+    private final int[] known = new int[weights.length];
+
+    private final double[] bySubject;
+
+    Few(List<SavedEvent> events) {
+      this.events = events;
+      this.bySubject = new double[weights.length * events.size()];
+    }
+
+    /** Those of a set of the events that pass the rule's tests, whenever they are dated. */
+    int passing(RuleState rule, int some) {
+      int condition = conditionOfSubject.getInt(subjectOf[rule.firstSlot]);
+      for (int left = some & ~tried[condition]; left != 0; left &= left - 1) {
+        Event event = events.get(Integer.numberOfTrailingZeros(left)).event();
+        if (conditions.get(condition).evaluator().isRelevant(event)) {
+          holding[condition] |= Integer.lowestOneBit(left);
+        }
+      }
+      tried[condition] |= some;
+      return holding[condition] & some;
+    }
+
+    /** No less than a set of the events weigh together, which must be {@link #passing}. */
+    double weight(RuleState rule, int some) {
+      double most = 0;
+      for (int slot = rule.firstSlot; slot < rule.endSlot(); slot++) {
+        int subject = subjectOf[slot];
+        double sum = 0;
+        for (int left = some; left != 0; left &= left - 1) {
+          int place = Integer.numberOfTrailingZeros(left);
+          if ((known[subject] >>> place & 1) == 0) {
+            known[subject] |= 1 << place;
+            bySubject[subject * events.size() + place] =
+                subjects.get(subject).weight(events.get(place).event());
+          }
+          sum += bySubject[subject * events.size() + place];
+        }
+        sum *= scaleOf[slot] * (1 + 1e-9);
+        double cap = rule.mostWeight[slot - rule.firstSlot];
+        sum = sum < cap ? sum : cap;
+        most = sum > most ? sum : most;
+      }
+      return most;
+    }
+  }
+
   /** Filters with the same subject have the same number, which no other subject ever gets. */
   public int nameOf(int slot) {
     return nameOf[slot];

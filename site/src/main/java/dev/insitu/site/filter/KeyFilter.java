@@ -144,10 +144,14 @@ public final class KeyFilter {
   public void finish(List<Note> notes) {
     LongList unchecked = cache.unchecked().get(history.key);
     List<SavedEvent> fresh = unchecked == null ? List.of() : cache.read(unchecked);
+    Glance glance =
+        rules.size() > 1 && !fresh.isEmpty() && !lane.isLong()
+            ? Glance.at(cache, events, fresh)
+            : null;
     for (RuleFilter rule : rules) {
       long fromMs =
           recheckFromMs.isEmpty() ? Time.MAX_TIME : recheckFromMs.getOrDefault(rule, Time.MAX_TIME);
-      if (!fresh.isEmpty() && rule.keepUp()) {
+      if (!fresh.isEmpty() && rule.keepUp() && (glance == null || !fitsAtAGlance(rule, glance))) {
         fromMs = Math.min(fromMs, admit(rule, fresh));
       }
       if (fromMs < Time.MAX_TIME && isFree(rule, fromMs, cache.index().newestMs())) {
@@ -180,6 +184,23 @@ public final class KeyFilter {
     claimants.forEach(rule -> rule.chargeClaim(1.0 / claimants.size(), light));
     pushes.addTo(notes, rules);
     said.forEach(statement -> notes.add(new Note.Said(statement)));
+  }
+
+  /** Whether the new events fit the rule's ceiling, after what the rules before it have said. */
+  private boolean fitsAtAGlance(RuleFilter rule, Glance glance) {
+    if (!glance.isNewsTo(rule.state())) {
+      return true;
+    }
+    int lowest = LaneCache.lowestCeiling(rule.state(), rule.allowance(), terms, glance.firstMs);
+    if (lowest == WeightLevel.NONE || rule.pushesAll() || rule.rule().isNearHit(terms)) {
+      return false;
+    }
+    double bound = glance.bound(rule.state());
+    if (bound > WeightLevel.weight(lowest)) {
+      return false;
+    }
+    shareClaim(rule, glance.firstMs, bound);
+    return true;
   }
 
   private boolean isHovering(RuleFilter rule) {
@@ -232,7 +253,7 @@ public final class KeyFilter {
   }
 
   private void liftDeferred(RuleFilter rule) {
-    Steps spans = deferred.getOrDefault(rule, Steps.NONE);
+    Steps spans = deferred.isEmpty() ? Steps.NONE : deferred.getOrDefault(rule, Steps.NONE);
     for (int step = 0; step < spans.size(); step++) {
       if (spans.level(step) > WeightLevel.NONE
           && !isFree(rule, spans.start(step), spans.end(step) - 1)) {

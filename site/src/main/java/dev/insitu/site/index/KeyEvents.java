@@ -33,7 +33,8 @@ public final class KeyEvents {
    */
   private static final int FEWEST_FOR_LOAD = 3;
 
-  private static final int FILTERS_PER_EVENT = 128;
+  private static final int FILTERS_PER_EVENT = 24;
+  private static final int MOST_WITHOUT_LOAD = 24;
 
   /** Only for a key with no more events than this is work done that no rule has asked for yet. */
   private static final int MOST_SUMMED_AHEAD = 1_024;
@@ -104,6 +105,14 @@ public final class KeyEvents {
     count(firstEndMs - cache.lane().withinMs());
     return (countedAreTooLarge || sample != null && GiantKey.isTooMuch(counted, state, sample))
         && GiantKey.is(cache, state, key, firstEndMs);
+  }
+
+  /** False only if it has no load, and its events from this instant on are too few for one. */
+  public boolean mayDeserveLoad(long fromMs) {
+    if (load == null) {
+      count(fromMs);
+    }
+    return load != null || counted >= fewestForLoad() || countedAreTooLarge;
   }
 
   /** Counts the events from this instant on, unless it has counted from earlier. */
@@ -298,6 +307,10 @@ public final class KeyEvents {
   }
 
   private boolean deservesLoad() {
-    return events.size() >= FEWEST_FOR_LOAD + cache.slots() / FILTERS_PER_EVENT;
+    return events.size() >= fewestForLoad();
+  }
+
+  private int fewestForLoad() {
+    return Math.min(MOST_WITHOUT_LOAD, FEWEST_FOR_LOAD + cache.slots() / FILTERS_PER_EVENT);
   }
 }

@@ -334,7 +334,10 @@ public final class LaneCache {
 
   public static int lowestCeiling(
       RuleState state, Steps allowance, @Nullable KeyHistory history, long timeMs) {
-    Terms terms = history == null ? Terms.SILENT : history.terms;
+    return lowestCeiling(state, allowance, history == null ? Terms.SILENT : history.terms, timeMs);
+  }
+
+  public static int lowestCeiling(RuleState state, Steps allowance, Terms terms, long timeMs) {
     return terms.own().isEmpty()
         ? Math.max(terms.shared().lowestFrom(timeMs), allowance.lowestFrom(timeMs))
         : terms.of(state.id()).lowestCeiling(allowance, timeMs);
@@ -423,7 +426,8 @@ public final class LaneCache {
       KeyHistory history = histories.get(key);
       if (history == null || history.load == null || !history.load.wasJustRead()) {
         KeyEvents events = new KeyEvents(this, key, nowMs);
-        for (RuleState state : ruleList) {
+        boolean isWorthIt = lane.isLong() || events.mayDeserveLoad(nowMs - Time.EARLIEST_MS - lane.withinMs());
+        for (RuleState state : isWorthIt ? ruleList : List.<RuleState>of()) {
           int ceiling = lowestCeiling(state, state.allowance(), history, nowMs);
           if (state.keepsUp()
               && ceiling > WeightLevel.NONE
