@@ -1,5 +1,6 @@
 package dev.insitu.site.filter;
 
+import java.util.Optional;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -48,6 +49,9 @@ public final class LaneFilter {
 
   /** A report holds at most so many keys of a withdrawal, as each may have events to push. */
   private static final int WITHDRAWN_KEYS = 512;
+
+  /** Rules that began together would else all hold up the same beat, at every site. */
+  private static final int MOST_SURVEYS = 4;
 
   private final SiteState state;
   private final LaneCache cache;
@@ -144,12 +148,13 @@ public final class LaneFilter {
     }
 
     Lane lane = cache.lane();
+    int surveys = 0;
     for (RuleFilter rule : enforced) {
       rule.endReport().ifPresent(allowance -> notes.add(new Note.Said(allowance)));
-      if (lane.plan() == Plan.ADAPTIVE && rule.rule().untilMs() > nowMs) {
-        rule.surveyor()
-            .poll(lane, rule.rule(), state)
-            .ifPresent(survey -> notes.add(new Note.Said(survey)));
+      if (lane.plan() == Plan.ADAPTIVE && rule.rule().untilMs() > nowMs && surveys < MOST_SURVEYS) {
+        Optional<Statement> survey = rule.surveyor().poll(lane, rule.rule(), state);
+        survey.ifPresent(it -> notes.add(new Note.Said(it)));
+        surveys += survey.isPresent() ? 1 : 0;
       }
     }
     return notes;
