@@ -24,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * direct one when that works again. Times are a {@link PauseMonitor}'s.
  */
 final class SiteSubscription implements ListSender.Line {
+  private static final long MS_PER_RULE = 25;
+
   private static final int REQUESTS_PER_MESSAGE = 8192;
 
   /** From the first subscription, a leader that is cut off has handed over within this time. */
@@ -79,6 +81,8 @@ final class SiteSubscription implements ListSender.Line {
   private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
   private long catalogSentMs = Time.MIN_TIME;
+  private long sentCatalog;
+  private long catalogTakesMs;
   private long catalogConfirmedMs = Time.MIN_TIME;
 
   SiteSubscription(
@@ -338,10 +342,25 @@ final class SiteSubscription implements ListSender.Line {
   /** Sends a message about the catalog, unless the last one may still be queued or answered. */
   void sendAboutCatalog(Message message, long nowMs) {
     boolean queued = hasLeader() && isCongested();
-    if (!queued && nowMs - catalogSentMs >= Timeouts.ALERT_DEADLINE_MS / 2) {
+    long version = message instanceof Message.Catalog catalog ? catalog.version() : 0;
+    long pauseMs =
+        Math.max(Timeouts.ALERT_DEADLINE_MS / 2, version == sentCatalog ? catalogTakesMs : 0);
+    if (!queued && nowMs - catalogSentMs >= pauseMs) {
       catalogSentMs = nowMs;
+      sentCatalog = version;
+      catalogTakesMs = message instanceof Message.Catalog catalog ? takesMs(catalog) : 0;
       send(message, true, nowMs);
     }
+  }
+
+  /** Many rules take a while to code for each site, and to compile. Repeats would add to that. */
+  private static long takesMs(Message.Catalog catalog) {
+    long texts =
+        catalog.lanes().stream()
+            .flatMap(lane -> lane.members().stream())
+            .filter(member -> !member.text().isEmpty())
+            .count();
+    return Math.min(Timeouts.PATIENCE_MS, MS_PER_RULE * texts);
   }
 
   boolean isLeader(String member) {

@@ -234,7 +234,9 @@ public final class LargeKeyTransfer {
     List<SiteId> holders =
         sitesAbove(
             large ? WeightLevel.NONE : WeightLevel.UNLIMITED - 1,
-            input.key().ceilings(wanted),
+            large || context.allowedPartOfHit(input.key().rule()) >= 1
+                ? input.key().ceilings(wanted)
+                : input.key().ownCeilings(),
             wanted,
             context);
     if (holders.isEmpty()) {

@@ -1,5 +1,8 @@
 package dev.insitu.coordinator.pull;
 
+import java.util.HashMap;
+import dev.insitu.protocol.bounds.Steps;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.evaluation.PullPlan;
@@ -29,6 +32,7 @@ final class OwedPulls {
 
   /** Forgets the sites that have answered the last round, unless their answer was of no use. */
   void settle(RequestRound last, KeyState state, LaneRule rule, EvaluationContext context) {
+    Map<Span, Map<SiteId, Steps>> ceilings = new HashMap<>(0);
     debts
         .entrySet()
         .removeIf(
@@ -37,7 +41,7 @@ final class OwedPulls {
               return !last.awaits(debt.getKey())
                   && (plan.level() > WeightLevel.NONE
                       || plan.asksNeeds()
-                      || !KeySnapshot.ceilings(state, rule, plan.events(), context)
+                      || !ceilings.computeIfAbsent(plan.events(), span -> KeySnapshot.ceilings(state, rule, span, context))
                           .containsKey(debt.getKey()));
             });
   }
