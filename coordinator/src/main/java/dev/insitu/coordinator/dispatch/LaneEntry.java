@@ -1,9 +1,5 @@
 package dev.insitu.coordinator.dispatch;
 
-import java.util.Collections;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
@@ -14,6 +10,10 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +22,10 @@ import java.util.function.LongPredicate;
 
 /** A compiled lane, the sites that it covers, and what each has announced for its rules. */
 final class LaneEntry {
-  /** By rule, when each site that is left out came back from the absence in which it missed the rule. */
+  /**
+   * By rule, when each site that is left out came back from the absence in which it missed the
+   * rule.
+   */
   private final Map<Integer, Map<SiteId, Long>> returnBeats = new HashMap<>();
 
   /** By rule and seat, the report that followed each last announcement. */

@@ -1,10 +1,5 @@
 package dev.insitu.coordinator.evaluation;
 
-import java.util.stream.Stream;
-import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.Supplier;
-import java.util.Comparator;
-import java.util.Objects;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
@@ -15,12 +10,15 @@ import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.RuleWatermark;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The allowances and watermarks that the sites have announced in one lane. Immutable. */
@@ -42,7 +40,7 @@ public final class Allowances {
     final Supplier<Map<Steps, Integer>> crowds = once(this::countCrowds);
 
     Levels(BySeat<Announced> bySite, long announcements, double partOfHit) {
- this.announcements = announcements;
+      this.announcements = announcements;
       this.bySite = bySite;
       this.partOfHit = partOfHit;
     }
@@ -143,7 +141,8 @@ public final class Allowances {
   }
 
   public RuleWatermark watermarkOf(LaneRule rule, SiteId site) {
-    return Objects.requireNonNullElse(of(rule).watermarks().bySite.get(site), RuleWatermark.CURRENT);
+    return Objects.requireNonNullElse(
+        of(rule).watermarks().bySite.get(site), RuleWatermark.CURRENT);
   }
 
   /**
@@ -165,7 +164,9 @@ public final class Allowances {
             before.watermarks().lagging
                 + (watermark.lags() ? 1 : 0)
                 - (watermarkOf(rule, site).lags() ? 1 : 0),
- before.watermarks().pushRate + watermark.pushRate() - watermarkOf(rule, site).pushRate());
+            before.watermarks().pushRate
+                + watermark.pushRate()
+                - watermarkOf(rule, site).pushRate());
     return with(lane, rule, new OfRule(before.levels(), watermarks, before.keptFromMs()));
   }
 
@@ -202,7 +203,8 @@ public final class Allowances {
     }
     BySeat<Boolean> before = leftOut.get(rule.id());
     BySeat<Boolean> sites =
-        (before != null ? before : none.levels().bySite.<Boolean>emptied()).with(site, out ? true : null);
+        (before != null ? before : none.levels().bySite.<Boolean>emptied())
+            .with(site, out ? true : null);
     Int2ObjectOpenHashMap<BySeat<Boolean>> changed = leftOut.clone();
     changed.put(rule.id(), sites);
     if (before == null || sites.size() == 0) {

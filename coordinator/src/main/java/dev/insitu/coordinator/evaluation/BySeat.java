@@ -1,13 +1,13 @@
 package dev.insitu.coordinator.evaluation;
 
-import java.util.Set;
+import dev.insitu.coordinator.state.SiteId;
 import java.util.AbstractSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.ArrayList;
-import java.util.Collections;
-import dev.insitu.coordinator.state.SiteId;
-import java.util.Arrays;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 

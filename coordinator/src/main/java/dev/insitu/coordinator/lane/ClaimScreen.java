@@ -1,22 +1,22 @@
 package dev.insitu.coordinator.lane;
 
-import it.unimi.dsi.fastutil.ints.IntSet;
-import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Tells under which rules a key without events need be weighed at all. So many shared claims of such
- * a level give the same answer for every key, and a claim costs no more under 200 rules than under
- * one. It holds for one lane's members and allowances.
+ * Tells under which rules a key without events need be weighed at all. So many shared claims of
+ * such a level give the same answer for every key, and a claim costs no more under 200 rules than
+ * under one. It holds for one lane's members and allowances.
  */
 final class ClaimScreen {
   private static final int MOST_KEPT = 64;

@@ -651,7 +651,8 @@ public final class LaneState {
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
       if (!own.isEmpty()
           && (!isPlainlyClear(state, rule, own, budgets.get())
-              || (mayBeMarked && mayLackSentEvents(rule)
+              || (mayBeMarked
+                  && mayLackSentEvents(rule)
                   && isMarked(state.key, rule, own.events(rule.withinMs()))))) {
         doubted.add(rule);
       }

@@ -59,7 +59,9 @@ public final class LeftoverEvictor {
     }
     if (scan != null
         && scan.advance(
-            Map.of(lane.id(), lane), 1 + store.sizeFor(KeyStateStore.Selection.WITH_EVENTS) / TICKS, (unused, key) -> evict(key))) {
+            Map.of(lane.id(), lane),
+            1 + store.sizeFor(KeyStateStore.Selection.WITH_EVENTS) / TICKS,
+            (unused, key) -> evict(key))) {
       scan = null;
     }
   }

@@ -1,16 +1,16 @@
 package dev.insitu.coordinator.pull;
 
-import java.util.HashMap;
-import dev.insitu.protocol.bounds.Steps;
-import dev.insitu.protocol.clock.Span;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.evaluation.PullPlan;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.work.ShardOutput;
+import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.clock.Span;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Set;
@@ -41,7 +41,10 @@ final class OwedPulls {
               return !last.awaits(debt.getKey())
                   && (plan.level() > WeightLevel.NONE
                       || plan.asksNeeds()
-                      || !ceilings.computeIfAbsent(plan.events(), span -> KeySnapshot.ceilings(state, rule, span, context))
+                      || !ceilings
+                          .computeIfAbsent(
+                              plan.events(),
+                              span -> KeySnapshot.ceilings(state, rule, span, context))
                           .containsKey(debt.getKey()));
             });
   }

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.shard;
 
-import java.util.Objects;
 import dev.insitu.coordinator.lane.KeyScan;
 import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.lane.OpenKey;
@@ -17,15 +16,16 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A shard's passes over its keys for the rules that have asked for one. Each rule that joins has its
- * own, and they take turns. So it neither sets back the pass of another nor waits for it.
+ * A shard's passes over its keys for the rules that have asked for one. Each rule that joins has
+ * its own, and they take turns. So it neither sets back the pass of another nor waits for it.
  *
- * <p>Risen allowances share theirs. Among many sites and rules they never stop coming, so those that
- * come during a pass wait for the next, and every pass ends.
+ * <p>Risen allowances share theirs. Among many sites and rules they never stop coming, so those
+ * that come during a pass wait for the next, and every pass ends.
  *
  * <p>While the sites' snapshots are loading, a pass visits the keys that have been looked up. One
  * for a risen allowance also has those looked up that the snapshots so far show to be near a hit,
@@ -88,7 +88,8 @@ final class Rescans {
       Map<Integer, LaneState> scanned = new TreeMap<>(lanes);
       scanned.keySet().removeIf(id -> rules.getOrDefault(id, List.of()).isEmpty());
       Span ends =
-          Span.from(requests.values().stream().mapToLong(RescanRequest::fromMs).min().orElseThrow());
+          Span.from(
+              requests.values().stream().mapToLong(RescanRequest::fromMs).min().orElseThrow());
       return scan.advance(
           scanned,
           window,
@@ -178,7 +179,8 @@ final class Rescans {
   private void addOwn(RescanRequest request) {
     int place = 0;
     while (place < passes.size()
-        && (passes.get(place).isShared || !passes.get(place).requests.containsKey(request.scope()))) {
+        && (passes.get(place).isShared
+            || !passes.get(place).requests.containsKey(request.scope()))) {
       place++;
     }
     RescanRequest all =
@@ -199,7 +201,8 @@ final class Rescans {
     // Where being at a site is what counts, a few ordinary claims may be a hit.
     if (joining.stream()
         .anyMatch(
-            rule -> rule.partOfHit(Lane.STANDARD_CLAIM) > WeightLevel.weight(Lane.STANDARD_CLAIM))) {
+            rule ->
+                rule.partOfHit(Lane.STANDARD_CLAIM) > WeightLevel.weight(Lane.STANDARD_CLAIM))) {
       return KeyStateStore.Selection.ALL;
     }
     // Events that were pushed before it joined count for it, but were never evaluated under it.

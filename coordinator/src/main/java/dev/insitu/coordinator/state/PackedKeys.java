@@ -99,7 +99,9 @@ public final class PackedKeys {
   }
 
   static long heapBytes(byte[] packed) {
-    return StandingPart.takes(packed) ? StandingPart.heapBytes(packed) : PackedPart.heapBytes(packed);
+    return StandingPart.takes(packed)
+        ? StandingPart.heapBytes(packed)
+        : PackedPart.heapBytes(packed);
   }
 
   static int partOf(byte[] prefix) {

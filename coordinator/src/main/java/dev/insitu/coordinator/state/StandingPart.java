@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
  * carrier's phones do. They lie in the buckets themselves, so a key needs no slot, is found in one
  * place of the memory, and leaves no hole when it changes.
  *
- * <p>A bucket begins with how many bytes its entries take, and how many keys have passed it for want
- * of room. An entry is a packed key in which the length of the claims stands in for the flags.
+ * <p>A bucket begins with how many bytes its entries take, and how many keys have passed it for
+ * want of room. An entry is a packed key in which the length of the claims stands in for the flags.
  */
 final class StandingPart {
   static final int FLAGS = KeyStateCodec.PERMANENT | KeyStateCodec.ONLY_CLAIMS;

@@ -1,6 +1,5 @@
 package dev.insitu.site.filter;
 
-import java.util.Optional;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -30,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -68,6 +68,9 @@ public final class LaneFilter {
   private List<RuleFilter> enforced = List.of();
   private long accounted;
   private boolean oldestsTurn;
+
+  /** False spares each poll a look at all rules. */
+  private boolean mayLag;
 
   // Of the new events from this number on: the rules for which all have been looked at again, and
   // how many of the keys in doubt have been filtered, with how much work.
@@ -210,7 +213,8 @@ public final class LaneFilter {
   }
 
   public boolean lags() {
-    return enforced.stream().anyMatch(RuleFilter::lags);
+    mayLag = mayLag && enforced.stream().anyMatch(RuleFilter::lags);
+    return mayLag;
   }
 
   public List<RuleFilter> rules() {
@@ -301,6 +305,8 @@ public final class LaneFilter {
     }
     if (changed) {
       enforced = rules.values().stream().filter(RuleFilter::isEnforced).toList();
+      enforced.forEach(rule -> rule.onFallenBehind = () -> mayLag = true);
+      mayLag = true;
     }
   }
 

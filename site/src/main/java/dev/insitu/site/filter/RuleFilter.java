@@ -49,6 +49,9 @@ public final class RuleFilter {
 
   private @Nullable RuleBacklog backlog;
 
+  /** Is told when a rule that has been enforced gets a backlog. */
+  Runnable onFallenBehind = () -> {};
+
   /** Null unless the allowance is being lowered. */
   private @Nullable Rescan withdrawal;
 
@@ -244,6 +247,7 @@ public final class RuleFilter {
 
   public void fallBehind() {
     backlog = backlog != null ? backlog : new RuleBacklog(site, events, this, site.reportedSeq());
+    onFallenBehind.run();
   }
 
   public boolean mayStartCatchingUp() {

@@ -67,6 +67,10 @@ public final class LaneCache {
   private final FloodingKeys floods;
   private final Map<String, LongList> unchecked = new LinkedHashMap<>();
   private List<RuleState> ruleList = List.of();
+
+  /** It has all that have yet to be opened. */
+  private List<RuleState> unopened = new ArrayList<>();
+
   private EventWeigher weigher = new EventWeigher(List.of(), 0, null);
   private final BlockScreen screen = new BlockScreen(this);
 
@@ -153,6 +157,7 @@ public final class LaneCache {
       state.rule = rule;
     }
     ruleList = List.copyOf(rules.values());
+    unopened = new ArrayList<>(ruleList);
     BitSet read = later.selection() == null ? new BitSet() : later.selection().rule().columns();
     for (LaneRule rule : later.members()) {
       read.or(rule.columns().columns());
@@ -235,8 +240,9 @@ public final class LaneCache {
 
   /** Whether some rule has yet to be opened, and its events are all indexed. */
   public boolean canOpen() {
-    for (RuleState state : ruleList) {
-      if (!state.isOpen() && index.serves(state.rule)) {
+    unopened.removeIf(RuleState::isOpen);
+    for (RuleState state : unopened) {
+      if (index.serves(state.rule)) {
         return true;
       }
     }
@@ -426,7 +432,8 @@ public final class LaneCache {
       KeyHistory history = histories.get(key);
       if (history == null || history.load == null || !history.load.wasJustRead()) {
         KeyEvents events = new KeyEvents(this, key, nowMs);
-        boolean isWorthIt = lane.isLong() || events.mayDeserveLoad(nowMs - Time.EARLIEST_MS - lane.withinMs());
+        boolean isWorthIt =
+            lane.isLong() || events.mayDeserveLoad(nowMs - Time.EARLIEST_MS - lane.withinMs());
         for (RuleState state : isWorthIt ? ruleList : List.<RuleState>of()) {
           int ceiling = lowestCeiling(state, state.allowance(), history, nowMs);
           if (state.keepsUp()
