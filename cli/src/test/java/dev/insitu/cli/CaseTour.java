@@ -103,14 +103,14 @@ final class CaseTour {
 
   void turnPagesAndExport() throws IOException {
     String first = page.locator("#cases .key").first().textContent();
-    page.click("#cases a:has-text('Older')");
+    page.click("#cases a:has-text('Next')");
     assertThat(page.locator("#cases .key").first()).not().hasText(first);
 
     cluster.run("cases", "assign", idOf("=1+1"), "@SUM(A1)");
     String file = Files.readString(page.waitForDownload(() -> page.click("#cases-export")).path());
     Assertions.assertThat(file)
         .contains("\"'=1+1\",open,\"'@SUM(A1)\"", "\"'" + PHONE + "\",fraud")
-        .isEqualTo(cluster.run("cases", "--status", "all", "--csv").out());
+        .isEqualTo(cluster.run("cases", "--status", "all", "--worst-first", "--csv").out());
   }
 
   void openACaseOnAPhone() throws IOException {

@@ -38,7 +38,7 @@ public final class Api {
     routes.addAll(new PendingRoutes(coordinator, pacer).routes());
     routes.addAll(new InvestigationRoutes(coordinator, pacer).routes());
     routes.addAll(new ConsoleRoutes(coordinator).routes());
-    routes.add(new NodesRoute(coordinator).route());
+    routes.addAll(new NodesRoute(coordinator).routes());
     routes.add(CostRoutes.of(coordinator));
     routes.add(CallerRoute.route());
     routes.add(AuditRoutes.of(coordinator.audit()));

@@ -9,6 +9,7 @@ import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
 import dev.insitu.casework.cases.CaseSearch;
+import dev.insitu.casework.cases.QueuePlace;
 import dev.insitu.ingest.Json;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.proto.Case;
@@ -35,6 +36,10 @@ final class CaseRoutes {
   private static final int MAX_PAGE = 1000;
   private static final ObjectMapper TREES = new ObjectMapper();
 
+  private static final String[] FILTERS = {
+    "status", "key", "rule", "assignee", "unassigned", "min_severity", "before", "limit"
+  };
+
   private interface Writer<T> {
     void write(JsonGenerator json, T item) throws IOException;
   }
@@ -47,16 +52,8 @@ final class CaseRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("GET", "/v1/cases", Route.Access.READ, this::search)
-            .withQuery(
-                "status",
-                "key",
-                "rule",
-                "assignee",
-                "unassigned",
-                "min_severity",
-                "before",
-                "limit"),
+        new Route("GET", "/v1/cases", Route.Access.READ, this::search).withQuery(FILTERS),
+        new Route("GET", "/v1/queue", Route.Access.READ, this::queue).withQuery(FILTERS),
         new Route("GET", "/v1/precision", Route.Access.READ, this::precision),
         new Route(
             "GET",
@@ -107,11 +104,40 @@ final class CaseRoutes {
                         CaseCsv.COLUMNS,
                         page.cases().stream().map(this::csvRow),
                         page.next())
-                    : page(
-                        "cases",
-                        page.cases(),
-                        (json, one) -> CaseJson.write(json, one, coordinator.featureLevel()),
-                        page.next()));
+                    : page("cases", page.cases(), this::write, page.next()));
+  }
+
+  private CompletableFuture<Reply> queue(Request request) {
+    return coordinator
+        .cases()
+        .queue(
+            searchOf(request),
+            request.parameter("before").map(CaseRoutes::placeOf).orElse(QueuePlace.TOP),
+            request.limit(USUAL_PAGE, MAX_PAGE))
+        .thenApply(
+            queue ->
+                CsvPage.isWanted(request)
+                    ? CsvPage.of(
+                        request,
+                        CaseCsv.COLUMNS,
+                        queue.cases().stream().map(this::csvRow),
+                        queue.next())
+                    : Reply.json(
+                        json -> {
+                          writeAll(json, "cases", queue.cases(), this::write);
+                          if (queue.next().isPresent()) {
+                            json.writeStringField("next", queue.next().get().toString());
+                          }
+                        }));
+  }
+
+  private static QueuePlace placeOf(String text) {
+    return QueuePlace.parse(text)
+        .orElseThrow(() -> Problem.badRequest("before takes the next of an earlier page"));
+  }
+
+  private void write(JsonGenerator json, Case one) throws IOException {
+    CaseJson.write(json, one, coordinator.featureLevel());
   }
 
   private CaseSearch searchOf(Request request) {
@@ -144,9 +170,7 @@ final class CaseRoutes {
 
   private String csvRow(Case one) {
     try {
-      return CaseCsv.row(
-          TREES.readTree(
-              Json.object(json -> CaseJson.write(json, one, coordinator.featureLevel()))));
+      return CaseCsv.row(TREES.readTree(Json.object(json -> write(json, one))));
     } catch (IOException impossibleInMemory) {
       throw new UncheckedIOException(impossibleInMemory);
     }

@@ -2,6 +2,7 @@ package dev.insitu.api.routes;
 
 import dev.insitu.casework.cases.CaseRows;
 import dev.insitu.casework.cases.CaseSearch;
+import dev.insitu.casework.cases.QueuePlace;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -23,6 +24,8 @@ public interface CasesApi {
   record FiledAlert(CaseAlert alert, OptionalLong offset) {}
 
   CompletableFuture<CaseSearch.Page> search(CaseSearch search, long before, int limit);
+
+  CompletableFuture<CaseSearch.Queue> queue(CaseSearch search, QueuePlace before, int limit);
 
   /** By rule, after that of all cases. */
   CompletableFuture<List<CaseTally>> tallies();

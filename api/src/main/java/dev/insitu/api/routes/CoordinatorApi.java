@@ -182,6 +182,12 @@ public interface CoordinatorApi extends NodeApi {
   /** Asks every node how it is. This works even while this coordinator is not ready. */
   CompletableFuture<HealthCollector.Report> nodes();
 
+  /** Where clients reach a coordinator, as host and port, and whether it is this one. */
+  record Door(String name, String address, boolean serving) {}
+
+  /** Those of all coordinators. */
+  List<Door> doors();
+
   /** The key may be spelt in any way that {@link KeySpelling} takes. */
   CompletableFuture<KeyStatus> keyStatus(String rule, String key);
 

@@ -8,6 +8,7 @@ import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.Stream;
 
@@ -20,11 +21,15 @@ final class CsvPage {
   }
 
   static Reply of(Request request, List<String> columns, Stream<String> rows, OptionalLong next) {
+    return of(request, columns, rows, next.stream().boxed().findAny());
+  }
+
+  static Reply of(Request request, List<String> columns, Stream<String> rows, Optional<?> next) {
     String heading = request.parameter("before").isEmpty() ? Csv.heading(columns) : "";
     return new Reply.Whole(
         200,
         "text/csv; charset=utf-8",
         rows.collect(joining("", heading, "")).getBytes(UTF_8),
-        next.isEmpty() ? Map.of() : Map.of("Next", Long.toString(next.getAsLong())));
+        next.isEmpty() ? Map.of() : Map.of("Next", next.get().toString()));
   }
 }

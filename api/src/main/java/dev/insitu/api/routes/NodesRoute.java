@@ -1,10 +1,13 @@
 package dev.insitu.api.routes;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.health.HealthCollector;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
 import dev.insitu.protocol.message.NodeStatus;
+import java.io.IOException;
+import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -22,8 +25,26 @@ final class NodesRoute {
     this.coordinator = coordinator;
   }
 
-  Route route() {
-    return new Route("GET", "/v1/nodes", Route.Access.READ, this::answer).withQuery("max_age");
+  List<Route> routes() {
+    return List.of(
+        new Route("GET", "/v1/nodes", Route.Access.READ, this::answer).withQuery("max_age"),
+        new Route(
+            "GET",
+            "/v1/coordinators",
+            Route.Access.READ,
+            request -> CompletableFuture.completedFuture(Reply.json(this::writeDoors))));
+  }
+
+  private void writeDoors(JsonGenerator json) throws IOException {
+    json.writeArrayFieldStart("coordinators");
+    for (CoordinatorApi.Door door : coordinator.doors()) {
+      json.writeStartObject();
+      json.writeStringField("name", door.name());
+      json.writeStringField("address", door.address());
+      json.writeBooleanField("serving", door.serving());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
   }
 
   private CompletableFuture<Reply> answer(Request request) {

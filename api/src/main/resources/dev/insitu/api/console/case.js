@@ -1,16 +1,30 @@
 // One case: its alerts, its history, and all that an analyst can do to it.
 
-import { address, call, callOnce, get, isPassing, me, newChange, patiently } from "./api.js";
+import { address, callOnce, get, isPassing, me, patiently } from "./api.js";
 import { button, byId, html, link, show, span, table } from "./dom.js";
+import { widthOf } from "./events.js";
+import { fetchEvidence } from "./evidence.js";
 import { count, dateTime, percent } from "./format.js";
 import { onSubmit } from "./forms.js";
 import { load } from "./loading.js";
 import { announce } from "./notices.js";
 import { severityOf } from "./records.js";
+import { offerToLiftBars, patch, pathOfCase, unconfirmed } from "./verdicts.js";
+
+export const NOBODY = "nobody";
 
 const ALERTS_A_PAGE = 50;
+// A card of this width has room for a column of the second width beside the evidence.
+const TWO_COLUMNS = 860;
+const WORK_COLUMN = 320;
 const REFUSED = "Somebody has changed this case meanwhile or commented on it, or an alert has joined it or been revised, so your change was not made.";
 const OVERTAKEN = "Your change was made, but somebody has changed this case again since.";
+
+// For each card, how to give its case a verdict.
+const judges = new WeakMap();
+
+/** Closes the open case that the card shows, as its button would. Resolves to whether it did, and the card must then show something anew. */
+export const judge = async (card, status) => !card.inert && Boolean(await judges.get(card)?.(status));
 
 export const casePage = {
   name: "case",
@@ -20,35 +34,18 @@ export const casePage = {
 export const statusOf = ({ status }) => status.replace("_", " ");
 
 /**
- * Edits a case once, however often that has to be sent. An edit that may or may not have been made
- * keeps its identity through a reload, for as long as it is asked of the same state of the case.
+ * A comment's draft. It ends once the history shows that it was saved, even if no answer said so.
+ * A tab keeps its own, and one that has none takes up the last that this user typed in this browser.
  */
-async function patch(path, fields, etag) {
-  const body = JSON.stringify(fields);
-  const name = unconfirmed(path, fields, etag);
-  const identity = JSON.parse(sessionStorage.getItem(name)) ?? (await newChange());
-  sessionStorage.setItem(name, JSON.stringify(identity));
-  try {
-    const answer = await patiently(() => call("PATCH", path, body, undefined, { ...identity, ...(etag && { "If-Match": etag }) }));
-    sessionStorage.removeItem(name);
-    return answer;
-  } catch (problem) {
-    if (!isPassing(problem)) sessionStorage.removeItem(name);
-    throw problem;
-  }
-}
-
-const unconfirmed = (path, fields, etag = "") => `unconfirmed/${path} ${etag} ${JSON.stringify(fields)}`;
-
-/** A comment's draft. It ends once the history shows that it was saved, even if no answer said so. */
-function draftOf(path, id, history) {
-  const [textKey, sentKey] = [`comment/${id}`, `sent comment/${id}`];
+function draftOf(path, { id, opened_at }, history) {
+  const [textKey, sentKey] = [`comment/${id}/${opened_at}/${me.user}`, `sent comment/${id}`];
+  const stores = [sessionStorage, localStorage];
   const draft = {
-    get: () => sessionStorage.getItem(textKey) ?? "",
-    set: (text) => sessionStorage.setItem(textKey, text),
+    get: () => sessionStorage.getItem(textKey) ?? localStorage.getItem(textKey) ?? "",
+    set: (text) => stores.forEach((store) => (text ? store.setItem(textKey, text) : store.removeItem(textKey))),
     noteSent: (comment) => sessionStorage.setItem(sentKey, JSON.stringify({ comment, edits: history.length })),
     noteSaved(comment) {
-      if (draft.get().trim() === comment) sessionStorage.removeItem(textKey);
+      stores.filter((store) => store.getItem(textKey)?.trim() === comment).forEach((store) => store.removeItem(textKey));
       sessionStorage.removeItem(sentKey);
       sessionStorage.removeItem(unconfirmed(path, { comment }));
     },
@@ -59,7 +56,7 @@ function draftOf(path, id, history) {
 }
 
 export function showCase(card, id, onShown = () => {}, complaint = false) {
-  const path = `v1/cases/${encodeURIComponent(id)}`;
+  const path = pathOfCase(id);
   const isInSight = () => card.dataset.id === String(id) && card.checkVisibility();
 
   /** Shows how the case stands after a change, or tells the outcome wherever the user has gone since. */
@@ -73,16 +70,24 @@ export function showCase(card, id, onShown = () => {}, complaint = false) {
   }
 
   card.dataset.id = id;
+  judges.delete(card);
   return load(card, async (isWanted, outdatedIf) => {
     // The case is read first, so that its tag covers no alert that the list lacks.
     const one = await get(path);
     const [alerts, history, { lists }] = await Promise.all(
       [get(address(`${path}/alerts`, { limit: ALERTS_A_PAGE })), historyOf(path), get("v1/lists")]);
     const offset = alerts.alerts[0]?.offset;
-    const newest = offset === undefined ? {} : await get(`v1/alerts/${offset}`).catch(() => ({}));
+    const newest = offset === undefined ? undefined : await fetchEvidence(offset).catch(() => undefined);
     onShown(one);
     outdatedIf(async () => (await get(path)).etag !== one.etag);
-    return [heading(one, newest.window), alertsOf(one, path, alerts), work(one, path, history, lists, complaint, { isInSight, conclude })];
+    const { area, close } = work(one, path, history, lists, complaint, { isInSight, conclude, onClosed: onShown });
+    if (isWanted()) judges.set(card, close);
+    const isWide = widthOf(card) >= TWO_COLUMNS;
+    const evidence = newest && html("div", { class: "case-evidence" },
+      html("h3", {}, `Its newest alert, of ${newest.alert.rule}: ${percent(newest.alert.probability)}`),
+      newest.drawIn(widthOf(card) - (isWide ? WORK_COLUMN : 0)));
+    return [heading(one, newest?.window),
+      html("div", { class: isWide ? "case-columns" : false }, area, html("div", {}, evidence ?? false, alertsOf(one, path, alerts)))];
   });
 }
 
@@ -129,18 +134,22 @@ function deed(edit) {
     "comment" in edit && html("blockquote", {}, edit.comment));
 }
 
-function work(one, path, history, lists, complaint, { isInSight, conclude }) {
-  const draft = draftOf(path, one.id, history);
+function work(one, path, history, lists, complaint, { isInSight, conclude, onClosed }) {
+  const draft = draftOf(path, one, history);
   const comment = html("textarea", { "aria-label": "Comment", placeholder: "A comment, by itself or with a verdict",
     oninput: () => draft.set(comment.value) }, draft.get());
   const problem = html("div", { class: "problem", role: "alert" }, complaint);
 
-  /** The task gives the case as it stands afterwards, which should have the wanted fields. */
-  async function act(task, wanted = {}) {
+  /** The task gives the case as it stands afterwards, which should have the wanted fields. Resolves to whether it has. */
+  async function act(task, wanted = {}, onDone = () => conclude(one)) {
     area.inert = true;
     try {
       const now = await task();
-      conclude(one, Object.entries(wanted).some(([name, value]) => now[name] !== value) && OVERTAKEN);
+      const isOvertaken = Object.entries(wanted).some(([name, value]) => now[name] !== value);
+      if (wanted.status) offerToLiftBars(now, history);
+      if (isOvertaken) conclude(one, OVERTAKEN);
+      else onDone(now);
+      return !isOvertaken;
     } catch (failure) {
       area.inert = false;
       const trouble = `${isPassing(failure) ? "This was not confirmed, and is safe to repeat" : "Nothing was changed"}: ${failure.detail}.`;
@@ -150,13 +159,13 @@ function work(one, path, history, lists, complaint, { isInSight, conclude }) {
     }
   }
   const assign = (assignee) => act(() => patch(path, { assignee }, one.etag), { assignee });
-  const withComment = (fields, etag) => act(async () => {
+  const withComment = (fields, etag, onDone) => act(async () => {
     const text = comment.value.trim() || undefined;
     if (text) draft.noteSent(text);
     const now = await patch(path, { ...fields, comment: text }, etag);
     if (text) draft.noteSaved(text);
     return now;
-  }, fields);
+  }, fields, onDone);
   const decide = (title, status) => button(title, () =>
     (one.status === "open" || confirm(`This case is closed as ${statusOf(one)}. Change that?`)) && withComment({ status }, one.etag));
   // A verdict keeps its place once it is given, so that a second click hits nothing else.
@@ -167,19 +176,27 @@ function work(one, path, history, lists, complaint, { isInSight, conclude }) {
     html("input", { name: "assignee", "aria-label": "Assigned to", placeholder: "nobody", autocapitalize: "off", value: one.assignee ?? "" }),
     html("button", {}, "Assign"),
     one.assignee !== me.user && button("Take it", () => assign(me.user)));
-  onSubmit(assignment, ({ assignee }) => assign(assignee.trim() || null));
+  onSubmit(assignment, async (given) => {
+    const name = given.assignee.trim();
+    if (["", NOBODY].includes(name.toLowerCase())) assign(null);
+    else if ((await hasHadCases(name)) || confirm(`No case is assigned to “${name}”. Is that name right?`)) assign(name);
+  });
 
   const mayWork = me.rights.includes("cases");
   const area = html("div", {},
-    html("h3", {}, "Assigned to"), mayWork ? assignment : html("p", {}, one.assignee ?? "nobody"),
-    html("h3", {}, "History"), html("div", { "data-empty": "Nobody has worked on it yet." }, history.map(deed)),
-    problem,
-    mayWork && [comment, html("p", { class: "actions" },
-      button("Comment", () => (comment.value.trim() ? withComment() : comment.focus())),
+    mayWork && [html("p", { class: "actions" },
       verdict("fraud", "fraud"), verdict("a false alarm", "false_alarm"),
-      one.status !== "open" && decide("Reopen", "open"))],
+      one.status !== "open" && decide("Reopen", "open")),
+    comment, html("p", { class: "actions" }, button("Comment", () => (comment.value.trim() ? withComment() : comment.focus())))],
+    problem,
+    html("h3", {}, "Assigned to"), mayWork ? assignment : html("p", {}, one.assignee ?? NOBODY),
+    html("h3", {}, "History"), html("div", { "data-empty": "Nobody has worked on it yet." }, history.map(deed)),
     me.rights.includes("rules") && [html("h3", {}, "Put the key on a list"), html("p", { class: "actions" },
       lists.map(({ name }) => button(name, () => act(() => callOnce("PUT", `${path}/lists/${name}`)))),
       lists.length === 0 && link("lists", {}, "Create a list first"))]);
-  return area;
+  const close = (status) => one.status === "open" && !area.inert && withComment({ status }, one.etag, onClosed);
+  return { area, close };
 }
+
+const hasHadCases = async (assignee) => assignee === me.user ||
+  patiently(() => get(address("v1/cases", { assignee, limit: 1 }))).then(({ cases }) => cases.length > 0, () => false);

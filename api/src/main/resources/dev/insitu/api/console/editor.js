@@ -1,17 +1,17 @@
 // The page of rules, and their editor. It changes only the version of a rule that its user has seen.
 
-import { address, call, get, getStatus, isPassing, me, newChange, patiently, whileSeen } from "./api.js";
+import { address, call, get, isPassing, me, newChange, patiently } from "./api.js";
 import { backtest, forgetBacktest, isTried, noteText, startBacktests } from "./backtest.js";
 import { button, byId, go, html, link, remember, show } from "./dom.js";
 import { drafts } from "./drafts.js";
-import { amount, dateTime, duration } from "./format.js";
+import { amount, dateTime } from "./format.js";
 import { announce } from "./notices.js";
 import { precisionOf } from "./precision.js";
+import { followCosts, presentCosts } from "./rule-costs.js";
 import { onRules, pathOf, ruleRow, sentEvents } from "./rules.js";
 import { allShadows, newestOf, shadowOf, showVersions, startVersions } from "./versions.js";
 
 const CHECK_AFTER_MS = 250;
-const COSTS_EVERY_MS = 3000;
 // A list that was asked for before a save does not have the new version yet.
 const MOST_UNLISTED = 3;
 const NEW_RULE = "";
@@ -19,7 +19,6 @@ const UNTRIED = "This text has not been tried on recent events, so it may raise 
 
 const editor = byId("rule-text");
 let rules = [];
-let workMs = new Map();
 let template;
 // The name of the rule that is open, and its draft. There is no draft while the rule is being fetched.
 let name;
@@ -28,8 +27,8 @@ let checked;
 let timer;
 // The rules from whose page a change is on its way.
 const changing = new Set();
-// The version that was saved here, until it is live or will never be.
-let awaited;
+// By rule, the version that was saved here, until it is live or will never be.
+const awaited = new Map();
 
 const shadowPath = (rule) => address(pathOf(rule), { shadow: true });
 const isInSight = (rule) => name === rule && editor.checkVisibility();
@@ -57,21 +56,16 @@ export const rulesPage = {
     onRules((latest, current) => {
       rules = latest;
       showList();
-      if (current && awaited) followPreparation(rules.find((rule) => rule.name === awaited.name));
+      if (current) awaited.forEach(followPreparation);
       if (current && !main.hidden) noteIfOutdated().catch(() => {});
     });
-    // Only a token that may administer is told what the rules cost the coordinators.
-    if (me.rights.includes("administer")) whileSeen(COSTS_EVERY_MS, () => (main.hidden ? 250 : refreshCosts()), () => workMs.clear());
+    if (me.rights.includes("administer")) followCosts(main);
   },
   open(params) {
     open(params.get("name") ?? NEW_RULE);
     if (params.has("name")) byId("editor-card").scrollIntoView({ block: "nearest" });
   },
 };
-
-async function refreshCosts() {
-  workMs = new Map((await getStatus("v1/costs")).rules.map((rule) => [rule.name, rule.work_ms]));
-}
 
 function templateFor(stream) {
   const key = stream?.columns.find((column) => !column.type.startsWith("UNCERTAIN"));
@@ -84,11 +78,11 @@ QUIET 10 MINUTES;`;
 
 function showList() {
   showVersions(name, listed(name));
+  const costs = presentCosts(rules);
   show(byId("rule-list"), [...rules, ...allShadows().filter((shadow) => !listed(shadow.name))].map((rule) => {
     const row = ruleRow(rule, address("#rules", { name: rule.name }),
       !rule.shadow && precisionOf(rule.name),
-      sentEvents(rule),
-      workMs.has(rule.name) && `has taken ${duration(workMs.get(rule.name))} of the coordinators' time`,
+      costs.get(rule.name) ?? sentEvents(rule),
       !rule.shadow && shadowOf(rule.name) && "has a shadow",
       drafts.get(rule.name) && "you have an unsaved draft");
     row.firstChild.ariaCurrent = rule.name === name || null;
@@ -156,7 +150,6 @@ function edit(later) {
   if (later?.text !== draft?.text) show(byId("rule-conflict"));
   draft = later;
   checked = undefined;
-  awaited = undefined;
   if (draft) drafts.keep(name, draft);
   if (editor.value !== (draft?.text ?? "")) editor.value = draft?.text ?? "";
   editor.disabled = !draft;
@@ -236,10 +229,11 @@ async function change(request, etag, identity) {
     const done = await call(method, path, text, undefined, { ...identity, ...(etag ? { "If-Match": etag } : { "If-None-Match": "*" }) });
     const wasInSight = isInSight(opened);
     const words = onDone(done);
+    awaited.delete(target);
+    if (method !== "DELETE" && subject === pathOf(target)) awaited.set(target, { version: done.version, text: draftOf(target)?.text, unlisted: 0 });
     if (!wasInSight) return tell(target, words);
     show(byId("rule-outdated"));
     show(byId("rule-outcome"), words);
-    if (method !== "DELETE" && subject === pathOf(target)) awaited = { ...done, unlisted: 0 };
   } catch (problem) {
     if (problem instanceof Error) reportError(problem);
     const conflict = problem.status === 412 && (await fetchRule(subject).then((theirs) => ({ theirs }), () => false));
@@ -249,7 +243,8 @@ async function change(request, etag, identity) {
   } finally {
     changing.delete(opened);
     showActions();
-    if (isInSight(opened)) byId("rule-outcome").parentNode.scrollIntoView({ block: "nearest" });
+    const trouble = [byId("rule-problem"), byId("rule-conflict")].filter((holder) => holder.hasChildNodes());
+    if (isInSight(opened)) [byId("rule-outcome").parentNode, ...trouble].forEach((part) => part.scrollIntoView({ block: "nearest" }));
   }
 }
 
@@ -281,7 +276,9 @@ function save() {
 function remove() {
   const target = name;
   change({ method: "DELETE", subject: pathOf(target), target, force: "Delete it anyway", onDone(done) {
+    const own = draftOf(target);
     drafts.drop(target);
+    if (isUnsaved(own)) drafts.add(target, { text: own.text, base: "" });
     if (isInSight(target)) remember("rules", {});
     if (name === target) open(NEW_RULE);
     return `${target} no longer applies from ${dateTime(done.effective_at)}.`;
@@ -356,22 +353,28 @@ function showConflict({ method, subject, target, force }, theirs, overrule) {
   byId("rule-conflict").scrollIntoView({ block: "nearest" });
 }
 
-function followPreparation(rule) {
-  const { version } = awaited;
-  const say = (outcome) => show(byId("rule-outcome"), `Version ${version} ${outcome}.`);
+/** A user who has left the rule, or typed on, is told only of a failure. */
+function followPreparation(wait, target) {
+  const [rule, { version }] = [listed(target), wait];
+  const isWatched = isInSight(target) && draft?.text === wait.text;
+  const say = (outcome, isFailure = false) => {
+    if (isWatched) show(byId("rule-outcome"), `Version ${version} ${outcome}.`);
+    if (isWatched && isFailure) byId("rule-outcome").scrollIntoView({ block: "nearest" });
+    else if (isFailure) announce(link("rules", { name: target }, `Rule ${target}`), `Version ${version} ${outcome}.`, true);
+  };
   if (rule?.preparing?.version === version) {
-    awaited.unlisted = 0;
+    wait.unlisted = 0;
     return say(`is preparing: ${rule.preparing.percent}%`);
   }
   if (rule?.refused?.version === version) {
-    say(`was refused: ${rule.reason}`);
+    say(`was refused: ${rule.reason}`, true);
   } else if (rule?.version === version && rule.live_from !== null) {
     const cost = "events_per_second" in rule ? `, and sites send ${amount(rule.events_per_second)} events a second for it` : "";
     say(`applies from ${rule.live_from > 0 ? dateTime(rule.live_from) : "the start"}${cost}`);
-  } else if (++awaited.unlisted < MOST_UNLISTED) {
+  } else if (++wait.unlisted < MOST_UNLISTED) {
     return;
   } else {
-    say("was dropped, because the rule was changed again meanwhile");
+    say("was dropped, because the rule was changed again meanwhile", true);
   }
-  awaited = undefined;
+  awaited.delete(target);
 }

@@ -15,20 +15,27 @@ export const alertPage = {
   open: (params) => showEvidence(byId("alert-evidence"), params.get("offset"), params.get("shadow")),
 };
 
+const pathOf = (offset) => `v1/alerts/${encodeURIComponent(offset)}`;
+
 export function showEvidence(card, offset, shadow) {
-  const path = `v1/alerts/${encodeURIComponent(offset)}`;
   load(card, async (isWanted, outdatedIf) => {
-    const [{ record: alert, history, window }, rise, { streams }] = await Promise.all([
-      get(address(path, { shadow })),
-      // An alert can outlive its rule's text.
-      get(address(`${path}/rise`, { shadow })).catch((problem) => (isPassing(problem) ? Promise.reject(problem) : undefined)),
-      get("v1/streams"),
-    ]);
-    outdatedIf(async () => (await get(address(path, { shadow }))).history.at(-1)?.offset !== history.at(-1)?.offset);
-    const columns = columnsOf(window?.stream, streams) ?? columnsIn(alert.events);
-    const others = columns.filter(({ name }) => name !== window?.column);
-    return [heading(alert, window), revisions(alert, history), reasons(alert), details(alert, others, rise, widthOf(card))];
+    const { alert, history, window, drawIn } = await fetchEvidence(offset, shadow);
+    outdatedIf(async () => (await get(address(pathOf(offset), { shadow }))).history.at(-1)?.offset !== history.at(-1)?.offset);
+    return [heading(alert, window), drawIn(widthOf(card))];
   });
+}
+
+/** The alert, and a function that draws all but its heading at a width. */
+export async function fetchEvidence(offset, shadow) {
+  const [{ record: alert, history, window }, rise, { streams }] = await Promise.all([
+    get(address(pathOf(offset), { shadow })),
+    // An alert can outlive its rule's text.
+    get(address(`${pathOf(offset)}/rise`, { shadow })).catch((problem) => (isPassing(problem) ? Promise.reject(problem) : undefined)),
+    get("v1/streams"),
+  ]);
+  const columns = columnsOf(window?.stream, streams) ?? columnsIn(alert.events);
+  const others = columns.filter(({ name }) => name !== window?.column);
+  return { alert, history, window, drawIn: (width) => [revisions(alert, history), reasons(alert), details(alert, others, rise, width)] };
 }
 
 export const columnsIn = (events) =>

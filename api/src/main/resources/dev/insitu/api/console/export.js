@@ -24,7 +24,7 @@ export async function exportAll(search, asked, fileName, button, state) {
     const href = URL.createObjectURL(new Blob(parts, { type: "text/csv" }));
     html("a", { href, download: fileName }).click();
     setTimeout(() => URL.revokeObjectURL(href), 60_000);
-    show(state, before !== null && span("bad", `Only those from number ${before} on fit in one file.`));
+    show(state, before !== null && span("bad", `Only the first ${amount(PAGE * MOST_PAGES)} fit in one file.`));
   } catch (problem) {
     show(state, span("bad", `Nothing was exported: ${problem.detail}.`));
   } finally {

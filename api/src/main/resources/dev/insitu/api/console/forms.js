@@ -7,7 +7,8 @@ import { day, preciseClock } from "./format.js";
 const KINDS = {
   "datetime-local": {
     write: (ms) => `${day(Number(ms))}T${preciseClock(Number(ms))}`,
-    read: (text) => new Date(text).getTime(),
+    // An end includes the whole minute or second that was typed.
+    read: (text, name) => new Date(text).getTime() + (name === "until" ? [59_999, 999, 0][text.split(/[:.]/).length - 2] : 0),
   },
   // People write a probability in percent.
   number: {
@@ -39,7 +40,7 @@ export function fillForm(form, params) {
 function read(field) {
   const { given, value } = filled.get(field) ?? {};
   if (!field.value && namesKey(field.name)) return given === "" ? given : undefined;
-  return field.value && (field.value === value ? given : (KINDS[field.type] ?? TEXT).read(field.value));
+  return field.value && (field.value === value ? given : (KINDS[field.type] ?? TEXT).read(field.value, field.name));
 }
 
 export const readForm = (form) => Object.fromEntries(fields(form).map((field) => [field.name, read(field)]));

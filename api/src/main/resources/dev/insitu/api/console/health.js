@@ -1,5 +1,6 @@
 // The line at the top, which is green only while every site, machine and rule is known to be well.
 
+import { elsewhere } from "./account.js";
 import { getStatus, whileSeen } from "./api.js";
 import { byId, html, show, span } from "./dom.js";
 import { count } from "./format.js";
@@ -54,7 +55,7 @@ function showHealth() {
   showMachines(troubled ?? []);
   if (overview) showSites(overview.sites, troubled ?? [], !outage);
   showTeams(outage ? undefined : overview);
-  if (outage) return show(byId("health"), span("dot poor"), `Out of date: ${outage}`);
+  if (outage) return show(byId("health"), span("dot poor"), `Out of date: ${outage}`, elsewhere());
   if (!overview) return;
   const { sites } = overview;
   const heard = sites.filter((site) => site.reachable).length;

@@ -1,6 +1,6 @@
 // The lists: their entries, which sites have them, and the forms that change them.
 
-import { address, callOnce, get, getStatus, isPassing, patiently, whileSeen } from "./api.js";
+import { address, callOnce, get, getStatus, isPassing, me, patiently, whileSeen } from "./api.js";
 import { button, go, html, link, show, span, table } from "./dom.js";
 import { amount, dateTime, some } from "./format.js";
 import { onSubmit, readForm } from "./forms.js";
@@ -18,7 +18,7 @@ const entries = (size) => `${amount(size)} ${size === 1 ? "entry" : "entries"}`;
 const field = (title, input) => html("label", {}, title, input);
 const keyInput = (name, more) => html("input", { name, class: "key", autocapitalize: "off", spellcheck: "false", ...more });
 const submit = (title, kind = false) => html("p", { class: "actions" }, html("button", { class: kind }, title));
-const form = (id, ...children) => html("form", { id, class: "fields" }, children);
+const form = (id, ...children) => html("form", { id, class: id === "list-find" ? "fields" : "fields for-rules" }, children);
 
 const createForm = form("list-create", field("New list", keyInput("list", { required: "" })), submit("Create"));
 const addForm = form("list-add",
@@ -142,7 +142,7 @@ function showEntries() {
 
 const cells = (list, { entry, changed_at, expires_at, reason }) => [
   span("key", entry), dateTime(changed_at), expires_at ? dateTime(expires_at) : "", reason ?? "",
-  button("Remove", () => confirm(`Remove ${entry} from ${list}?`) && change(null, outcome, async () => {
+  me.rights.includes("rules") && button("Remove", () => confirm(`Remove ${entry} from ${list}?`) && change(null, outcome, async () => {
     const { version } = await callOnce("DELETE", entryPath(list, entry));
     return `Version ${version} no longer has ${entry}.`;
   })),

@@ -1,5 +1,6 @@
 // Signs in, and shows the page that the address names.
 
+import { showAccount } from "./account.js";
 import { get, me, patiently, token } from "./api.js";
 import { byId, html, show } from "./dom.js";
 import { zone } from "./format.js";
@@ -28,6 +29,8 @@ function route() {
 
 function start(streams) {
   byId("sign-in").hidden = true;
+  document.body.classList.toggle("may-rules", me.rights.includes("rules"));
+  showAccount();
   for (const label of document.querySelectorAll(".zone")) show(label, `(${zone()})`);
   for (const page of pages) page.start?.(viewOf(page), { streams });
   addEventListener("hashchange", route);

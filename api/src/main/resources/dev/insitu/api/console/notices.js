@@ -3,7 +3,7 @@
 import { button, byId, html, span } from "./dom.js";
 
 /** The notice stays on every page until it is dismissed. The subject is a link back to that place. */
-export function announce(subject, outcome, isFailure = false) {
-  const notice = html("p", { class: "card actions" }, subject, span(isFailure ? "bad" : "", outcome), button("Dismiss", () => notice.remove()));
+export function announce(subject, outcome, isFailure = false, remedy = false) {
+  const notice = html("p", { class: "card actions" }, subject, span(isFailure ? "bad" : "", outcome), remedy, button("Dismiss", () => notice.remove()));
   byId("notices").append(notice);
 }

@@ -617,6 +617,57 @@ paths:
                 required: [user, rights]
                 properties: {user: {type: string}, rights: {type: array, items: {type: string}}}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/queue:
+    get:
+      summary: "Cases, worst first: by severity, and then by probability"
+      tags: [coordinator]
+      security: [{token: [read]}]
+      parameters:
+        - {name: status, in: query, schema: {type: string}, description: "open, fraud or false_alarm, or several with commas."}
+        - {name: key, in: query, schema: {type: string}}
+        - {name: rule, in: query, schema: {type: string}, description: Only cases with an alert of this rule.}
+        - {name: assignee, in: query, schema: {type: string}}
+        - {name: unassigned, in: query, schema: {type: boolean}}
+        - {name: min_severity, in: query, schema: {enum: [low, medium, high, critical]}}
+        - {name: before, in: query, schema: {type: string}}
+        - {$ref: "#/components/parameters/limit"}
+      responses:
+        "200":
+          description: A page. As CSV, its next is in the Next header.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [cases]
+                properties:
+                  cases: {type: array, items: {$ref: "#/components/schemas/Case"}}
+                  next: {type: string, description: "Pass it as before to go on. It is left out at the end."}
+            text/csv: {}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/coordinators:
+    get:
+      summary: Where clients reach each coordinator
+      tags: [coordinator]
+      security: [{token: [read]}]
+      responses:
+        "200":
+          description: As the deployment lists them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [coordinators]
+                properties:
+                  coordinators:
+                    type: array
+                    items:
+                      type: object
+                      required: [name, address, serving]
+                      properties:
+                        name: {type: string}
+                        address: {type: string, description: Its host and port.}
+                        serving: {type: boolean, description: Whether it gave this answer.}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/cases:
     get:
       summary: Cases, newest first

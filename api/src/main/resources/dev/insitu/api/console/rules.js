@@ -15,6 +15,8 @@ export const pathOf = (rule) => `v1/rules/${encodeURIComponent(rule)}`;
 /** The listener also learns whether the list is current. */
 export const onRules = (listener) => listeners.push(listener);
 
+export const listsThatRulesFill = () => rules.flatMap((rule) => rule.action?.list ?? []);
+
 export function followRules() {
   const tell = (current) => listeners.forEach((listener) => listener(rules, current));
   onRules(() => show(byId("rule-states"), rules.map((rule) => ruleRow(rule, address("#search", { rule: rule.name })))));
@@ -52,4 +54,4 @@ export function ruleRow(rule, href, ...more) {
 }
 
 export const sentEvents = (rule) =>
-  "events_per_second" in rule && `sites send ${amount(rule.events_per_second)} events a second for it`;
+  "events_per_second" in rule && `sites sent ${amount(rule.events_per_second)} events a second for it when it was prepared`;

@@ -65,7 +65,7 @@ function showShadow(shadow, rule) {
 const describe = (shadow) => [
   html("ul", { class: "list" }, ruleRow(shadow, address("#search", { rule: shadow.name, shadow: true }))),
   html("pre", {}, newestOf(shadow).text),
-  html("p", { class: "actions" },
+  html("p", { class: "actions for-rules" },
     shadow.live_from !== null && button("Promote", () => actions.promote(shadow)),
     button("Copy to the editor", () => actions.edit(newestOf(shadow).text)),
     button("Stop", () => actions.stop(shadow))),
@@ -101,7 +101,7 @@ function versionRow(version) {
     html("summary", {}, `Version ${version.version} `, span(`pill ${version.status}`, version.status),
       times.filter(Boolean).map((time) => [" ", span("note", time)])),
     html("pre", {}, version.text),
-    html("p", { class: "actions" },
+    html("p", { class: "actions for-rules" },
       version.status === "ended" && button("Roll back to this", () => actions.rollBack(version)),
       button("Copy to the editor", () => actions.edit(version.text))));
 }

@@ -3,6 +3,7 @@ package dev.insitu.api.routes;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.casework.cases.CaseSearch;
+import dev.insitu.casework.cases.QueuePlace;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseAlert;
 import dev.insitu.protocol.proto.CaseEdit;
@@ -12,6 +13,7 @@ import dev.insitu.protocol.proto.CaseTally;
 import dev.insitu.protocol.proto.EditCase;
 import dev.insitu.protocol.proto.OpenCase;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,6 +32,13 @@ final class FakeCases implements CasesApi {
   @Override
   public CompletableFuture<CaseSearch.Page> search(CaseSearch search, long before, int limit) {
     return completedFuture(new CaseSearch.Page(List.of(CASE), OptionalLong.of(1)));
+  }
+
+  @Override
+  public CompletableFuture<CaseSearch.Queue> queue(
+      CaseSearch search, QueuePlace before, int limit) {
+    return completedFuture(
+        new CaseSearch.Queue(List.of(CASE), Optional.of(new QueuePlace(1, 0, 1))));
   }
 
   @Override

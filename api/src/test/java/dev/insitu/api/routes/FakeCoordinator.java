@@ -285,6 +285,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
+  public List<Door> doors() {
+    return List.of(new Door("c0", "localhost:7300", true));
+  }
+
+  @Override
   public CompletableFuture<HealthCollector.Report> nodes() {
     List<NodeStatus> members = List.of(new NodeStatus("s0a", NodeStatus.State.NOT_READY, "why"));
     return completedFuture(

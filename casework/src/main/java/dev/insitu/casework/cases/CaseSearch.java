@@ -7,15 +7,17 @@ import dev.insitu.rules.Severity;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Selects cases, newest first, by the most selective index that it can.
+ * Selects cases, newest or worst first, by the most selective index that it can.
  *
  * @param keys the spellings of one key, or none for any key
  * @param assignee empty for nobody
@@ -58,7 +60,7 @@ public record CaseSearch(
     long next = before;
     for (int examined = 0; examined < MOST_EXAMINED; examined += idsAScan) {
       List<Long> ids =
-          candidates(rows, next, idsAScan)
+          candidates(rows, leastSeverity, Severity.values().length, next, idsAScan)
               .sorted(Comparator.reverseOrder())
               .limit(idsAScan)
               .toList();
@@ -77,19 +79,56 @@ public record CaseSearch(
     return new Page(found, OptionalLong.of(next));
   }
 
-  private Stream<Long> candidates(CaseRows rows, long before, int limit) {
+  /**
+   * @param next the place before which the queue goes on, if it does
+   */
+  public record Queue(List<Case> cases, Optional<QueuePlace> next) {}
+
+  /**
+   * The worst matching cases that stand before a place. The index knows no probabilities, so it
+   * reads all candidates of the severities that the page reaches.
+   */
+  public Queue queue(CaseRows rows, QueuePlace before, int limit) {
+    TreeMap<QueuePlace, Case> worst = new TreeMap<>();
+    int severity = Math.min(before.severity(), Severity.values().length);
+    while (severity >= leastSeverity && worst.size() <= limit) {
+      int least = keys.isEmpty() && !hasAssignee() ? severity : leastSeverity;
+      candidates(rows, least, severity, Long.MAX_VALUE, Integer.MAX_VALUE)
+          .flatMap(id -> rows.find(id).stream())
+          .filter(one -> matches(one) && QueuePlace.of(one).compareTo(before) < 0)
+          .forEach(
+              one -> {
+                worst.put(QueuePlace.of(one), one);
+                if (worst.size() > limit + 1) {
+                  worst.pollFirstEntry();
+                }
+              });
+      severity = least - 1;
+    }
+    List<Case> page = worst.descendingMap().values().stream().limit(limit).toList();
+    return new Queue(
+        page,
+        worst.size() > limit ? Optional.of(QueuePlace.of(page.get(limit - 1))) : Optional.empty());
+  }
+
+  private boolean hasAssignee() {
+    return assignee != null && !assignee.isEmpty();
+  }
+
+  /** A search by key or assignee gives those of all severities. */
+  private Stream<Long> candidates(CaseRows rows, int least, int most, long before, int limit) {
     return keys.isEmpty()
         ? statuses.stream()
-            .flatMap(this::termsOf)
+            .flatMap(status -> termsOf(status, least, most))
             .flatMap(term -> rows.idsUnder(term, before, limit).stream())
         : keys.stream().flatMap(key -> rows.idsOf(key).all()).filter(id -> id < before);
   }
 
-  private Stream<Long> termsOf(CaseStatus status) {
-    if (assignee != null && !assignee.isEmpty()) {
-      return Stream.of(CaseTerms.ofAssignee(status, assignee));
+  private Stream<Long> termsOf(CaseStatus status, int least, int most) {
+    if (hasAssignee()) {
+      return Stream.of(CaseTerms.ofAssignee(status, Objects.requireNonNull(assignee)));
     }
-    return IntStream.rangeClosed(leastSeverity, Severity.values().length)
+    return IntStream.rangeClosed(least, most)
         .mapToObj(severity -> CaseTerms.ofRule(status, severity, rule == null ? "" : rule));
   }
 

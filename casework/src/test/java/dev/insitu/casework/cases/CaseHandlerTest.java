@@ -25,7 +25,9 @@ import dev.insitu.protocol.proto.OpenCase;
 import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Shadow;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -220,6 +222,14 @@ class CaseHandlerTest {
                   .filter(one -> !monthly || describe(one).contains("monthly"))
                   .filter(one -> assignee == null || assignee.equals(one.getAssignee()))
                   .toList());
+      List<Case> queued = new ArrayList<>();
+      for (Optional<QueuePlace> at = Optional.of(QueuePlace.TOP); at.isPresent(); ) {
+        CaseSearch.Queue queue = search.queue(rows(), at.get(), 1 + random.nextInt(400));
+        queue.cases().forEach(one -> queued.add(0, one));
+        at = queue.next().map(place -> QueuePlace.parse(place.toString()).orElseThrow());
+      }
+      assertThat(queued)
+          .isEqualTo(found.stream().sorted(Comparator.comparing(QueuePlace::of)).toList());
     }
     assertThat(log.state.extension(CaseHandler.class).tallies().get(0).getFraud())
         .isEqualTo(all.stream().filter(one -> one.getStatus() == CASE_FRAUD).count());

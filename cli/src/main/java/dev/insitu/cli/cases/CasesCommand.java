@@ -89,8 +89,13 @@ public final class CasesCommand implements Callable<Integer> {
       description = "Only the last N; by default 50, or with --csv or --json all.")
   @Nullable Integer newest;
 
-  @Option(names = "--before", paramLabel = "ID", description = "Goes on before this case.")
-  @Nullable Long before;
+  @Option(
+      names = "--worst-first",
+      description = "By severity and then probability. --newest then counts the worst.")
+  boolean worstFirst;
+
+  @Option(names = "--before", paramLabel = "ID", description = "Goes on before this case or place.")
+  @Nullable String before;
 
   @Option(names = "--csv", description = "Prints a file for a spreadsheet.")
   boolean csv;
@@ -107,9 +112,14 @@ public final class CasesCommand implements Callable<Integer> {
     Nodes coordinators = target.coordinators();
     List<JsonNode> table = new ArrayList<>();
     String heading = Csv.heading(CaseCsv.COLUMNS);
-    Long next = before;
+    String next = before;
     do {
-      JsonNode page = coordinators.get(filters().with("before", next).with("limit", left).on(PATH));
+      JsonNode page =
+          coordinators.get(
+              filters()
+                  .with("before", next)
+                  .with("limit", left)
+                  .on(worstFirst ? "/v1/queue" : PATH));
       JsonNode cases = page.get("cases");
       if (csv) {
         output.export(cases.valueStream().map(CaseCsv::row).collect(joining("", heading, "")));
@@ -120,13 +130,14 @@ public final class CasesCommand implements Callable<Integer> {
         output.results(cases, JsonNode::toString);
       }
       left -= cases.size();
-      next = page.has("next") ? page.get("next").asLong() : null;
+      next = page.has("next") ? page.get("next").asText() : null;
     } while (next != null && left > 0 && !output.isClosed());
     if (forPeople) {
       new CasePrinter(output).printTable(table);
     }
     if (next != null) {
-      output.note("there are older ones: add --before " + next);
+      output.note(
+          "there are %s: add --before %s".formatted(worstFirst ? "more" : "older ones", next));
     }
     return 0;
   }

@@ -8,6 +8,7 @@ import dev.insitu.casework.Casework;
 import dev.insitu.casework.cases.CaseHandler;
 import dev.insitu.casework.cases.CaseRows;
 import dev.insitu.casework.cases.CaseSearch;
+import dev.insitu.casework.cases.QueuePlace;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Topology;
@@ -129,6 +130,12 @@ public final class AlertStoreBench {
       slowest = Math.max(slowest, System.nanoTime() - start);
     }
     System.out.printf("slowest page among %,d cases: %.1f ms%n", rows.nextId() - 1, slowest / 1e6);
+    for (int run = 0; run < 3; run++) {
+      long start = System.nanoTime();
+      new CaseSearch(CaseSearch.ANY_STATUS, Set.of(), null, null, 0)
+          .queue(rows, QueuePlace.TOP, 50);
+      System.out.printf("the worst 50 of them: %d ms%n", (System.nanoTime() - start) / 1_000_000);
+    }
   }
 
   private static void timeCounting(String how, RecordLog records) {

@@ -13,6 +13,7 @@ import dev.insitu.api.routes.SideThreads;
 import dev.insitu.casework.cases.CaseHandler;
 import dev.insitu.casework.cases.CaseRows;
 import dev.insitu.casework.cases.CaseSearch;
+import dev.insitu.casework.cases.QueuePlace;
 import dev.insitu.host.config.Caller;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
@@ -70,14 +71,21 @@ public final class CaseService implements CasesApi {
 
   @Override
   public CompletableFuture<CaseSearch.Page> search(CaseSearch search, long before, int limit) {
-    return read(
-        () -> {
-          String rule = search.rule();
-          if (rule != null && !state.hasHadRule(rule)) {
-            throw Problem.notFound("there has never been a rule named " + rule);
-          }
-          return search.page(rows, before, limit);
-        });
+    return read(() -> known(search).page(rows, before, limit));
+  }
+
+  @Override
+  public CompletableFuture<CaseSearch.Queue> queue(
+      CaseSearch search, QueuePlace before, int limit) {
+    return read(() -> known(search).queue(rows, before, limit));
+  }
+
+  private CaseSearch known(CaseSearch search) {
+    String rule = search.rule();
+    if (rule != null && !state.hasHadRule(rule)) {
+      throw Problem.notFound("there has never been a rule named " + rule);
+    }
+    return search;
   }
 
   @Override

@@ -242,6 +242,14 @@ final class CoordinatorService implements CoordinatorApi {
     return runtime.askAllNodes();
   }
 
+  @Override
+  public List<Door> doors() {
+    NodeConfig config = runtime.config();
+    return runtime.topology().coordinators().stream()
+        .map(it -> new Door(it, config.peers().of(it).http().toString(), it.equals(config.name())))
+        .toList();
+  }
+
   List<Connector> connectors() {
     Connections connections = runtime.config().connections();
     List<Connector> connectors = new ArrayList<>();

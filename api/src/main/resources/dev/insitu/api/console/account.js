@@ -1,0 +1,22 @@
+// Who has signed in, and where else they can.
+
+import { get, me, patiently } from "./api.js";
+import { button, byId, html, show, span } from "./dom.js";
+import { useToken } from "./openid.js";
+
+let others = [];
+
+export function showAccount() {
+  const changes = me.rights.filter((right) => right !== "read");
+  show(byId("account"), html("bdi", {}, me.user), " ", span("pill", changes.length > 0 ? changes.join(", ") : "read only"), " ",
+    button("Sign out", () => {
+      useToken("");
+      location.reload();
+    }));
+  // They are needed when this one no longer answers.
+  patiently(() => get("v1/coordinators")).then(({ coordinators }) => (others = coordinators.filter((one) => !one.serving)), () => {});
+}
+
+/** Links to this page at the other coordinators. */
+export const elsewhere = () => others.length > 0 && [". Go on at ", others.map(({ name, address }, i) =>
+  [i > 0 && ", ", html("a", { href: `${location.protocol}//${address}/${location.hash}` }, name)])];

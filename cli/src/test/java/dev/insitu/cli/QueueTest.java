@@ -1,0 +1,296 @@
+package dev.insitu.cli;
+
+import static com.microsoft.playwright.assertions.PlaywrightAssertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.microsoft.playwright.Page;
+import dev.insitu.cli.client.Nodes;
+import dev.insitu.lab.cluster.ClusterSpec;
+import dev.insitu.lab.cluster.LocalCluster;
+import dev.insitu.protocol.catalog.Plan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.time.ZoneId;
+import java.time.format.DateTimeFormatter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** An analyst works off a queue of cases in the console, on a real cluster. */
+@Tag("slow")
+@Timeout(300)
+class QueueTest {
+  private static final String RULE =
+      """
+      CREATE RULE %s ON pay PARTITION BY buyer WITHIN 1 HOUR WHERE kind = '%1$s' AND odd
+        HAVING COUNT(*) >= %d WITH PROBABILITY >= 0.5 %s;
+      """;
+
+  private static TestCluster cluster;
+  private static Nodes coordinator;
+  private static Browser browser;
+
+  private Page page;
+
+  @BeforeAll
+  static void start(@TempDir Path root) throws Exception {
+    String rules =
+        "CREATE STREAM pay (buyer TEXT, kind TEXT, odd UNCERTAIN BOOLEAN);\n"
+            + RULE.formatted("grave", 1, "SEVERITY HIGH")
+            + RULE.formatted("slight", 1, "SEVERITY LOW")
+            + RULE.formatted("many", 1, "")
+            + RULE.formatted("bulk", 1, "")
+            + RULE.formatted("other", 1, "")
+            + RULE.formatted("busy", 100_000, "");
+    ClusterSpec spec =
+        new ClusterSpec(2, Files.writeString(root.resolve("rules.sql"), rules), Plan.ADAPTIVE);
+    Path folder = root.resolve("cluster");
+    cluster = new TestCluster(folder, LocalCluster.up(folder, spec, System.err::println));
+    String address = cluster.processes().node("c0").url();
+    coordinator = new Nodes(List.of(address), cluster.processes().token(), null);
+    browser = new Browser(address);
+  }
+
+  @AfterAll
+  static void stop() throws IOException {
+    cluster.processes().close();
+    if (browser != null) {
+      browser.close();
+    }
+  }
+
+  @BeforeEach
+  void openATab() throws IOException {
+    page = newTab(cluster.processes().token());
+  }
+
+  @AfterEach
+  void closeTheTab() {
+    page.evaluate("localStorage.clear()");
+    page.close();
+  }
+
+  @Test
+  void theWorstComeFirstAndEachTakesOneKey() throws Exception {
+    pay("a,slight,0.99", "b,grave,0.6", "c,grave,0.9", "d,slight,0.7");
+    assertThat(cluster.run("cases", "--worst-first", "--min-severity=low", "--json").lines())
+        .extracting(one -> one.get("key").asText())
+        .containsExactly("c", "b", "a", "d");
+    open("cases?min_severity=low");
+    assertThat(page.locator("#cases .key")).hasText(new String[] {"c", "b", "a", "d"});
+
+    press("j", "c");
+    assertThat(page.locator("#found-case .case-evidence table")).isInViewport();
+    assertThat(page.locator("#found-case button:text-is('Close as fraud')")).isInViewport();
+    page.screenshot(new Page.ScreenshotOptions().setPath(Path.of("target/screenshots/queue.png")));
+    press("f", "b");
+    page.fill("#found-case textarea", "a");
+    page.keyboard().type("f test phone");
+    page.keyboard().press("Escape");
+    press("a", "a");
+    assertThat(page.locator("#cases .pill"))
+        .hasText(new String[] {"fraud", "false alarm", "open", "open"});
+    assertThat(coordinator.get("/v1/cases/" + caseOf("b").get("id") + "/history").toString())
+        .contains("af test phone");
+
+    cluster.run("cases", "comment", caseOf("a").get("id"), "Wait, I am calling them.");
+    page.keyboard().press("f");
+    assertThat(page.locator("#found-case .problem")).containsText("was not made");
+    assertThat(page.locator("#found-case blockquote")).hasText("Wait, I am calling them.");
+    assertThat(caseOf("a").get("status").asText()).isEqualTo("open");
+  }
+
+  @Test
+  void aReaderKeepsTheirPlaceWhileCasesAreClosed() throws Exception {
+    pay(
+        IntStream.range(0, 60)
+            .mapToObj(i -> "m%d,many,0.%d".formatted(i, 900 - i))
+            .toArray(String[]::new));
+    open("cases?rule=many&id=" + caseOf("m49").get("id"));
+    assertThat(page.locator("#cases [aria-current]")).isInViewport();
+    assertThat(page.locator("#found-case:not([aria-busy]) h2 .key")).hasText("m49");
+    press("f", "m50");
+    page.reload();
+    assertThat(page.locator("#cases .key")).hasCount(10);
+    assertThat(page.locator("#cases [aria-current] .key")).hasText("m50");
+
+    List<String> keys = new ArrayList<>();
+    for (String query = ""; query != null; ) {
+      JsonNode some = coordinator.get("/v1/queue?rule=many&limit=7" + query);
+      some.get("cases").forEach(one -> keys.add(one.get("key").asText()));
+      query = some.has("next") ? "&before=" + some.get("next").asText() : null;
+    }
+    assertThat(keys).isEqualTo(IntStream.range(0, 60).mapToObj(i -> "m" + i).toList());
+    assertThatThrownBy(() -> coordinator.get("/v1/queue?before=17"))
+        .hasMessageContaining("an earlier page");
+  }
+
+  @Test
+  void severalAreClosedAtOnceButNoneThatHasChanged() throws Exception {
+    pay("k1,bulk,0.9", "k2,bulk,0.8", "k3,bulk,0.7", "k4,bulk,0.6");
+    open("cases?rule=bulk");
+    assertThat(page.locator("#cases .key")).hasCount(4);
+    page.check("#cases-all");
+    page.uncheck("[aria-label='Select k4']");
+    cluster.run("cases", "comment", caseOf("k2").get("id"), "This one is real.");
+    page.click("#cases-together button[value=false_alarm]");
+    assertThat(page.locator("#cases-problem")).containsText("of k2 was not closed");
+    assertThat(page.locator("#cases .pill"))
+        .hasText(new String[] {"false alarm", "open", "false alarm", "open"});
+    assertThat(caseOf("k2").get("status").asText()).isEqualTo("open");
+  }
+
+  @Test
+  void aCaseGoesToNobodyAndToAnUnknownNameOnlyAfterAQuestion() throws Exception {
+    pay("n,other,0.9");
+    List<String> questions = new ArrayList<>();
+    page.onDialog(dialog -> questions.add(dialog.message()));
+    open("case?id=" + caseOf("n").get("id"));
+    for (String name : List.of("anna", "Nobody")) {
+      page.fill("#one-case [name=assignee]", name);
+      page.click("#one-case button:text-is('Assign')");
+      assertThat(page.locator("#one-case"))
+          .containsText("assigned it to " + name.replace('N', 'n'));
+    }
+    assertThat(questions).singleElement().asString().contains("anna");
+    assertThat(caseOf("n").get("assignee").isNull()).isTrue();
+  }
+
+  @Test
+  void unsentTextsOutlastTheirTabAndTheirRule() throws Exception {
+    pay("t,other,0.9");
+    String place = "case?id=" + caseOf("t").get("id");
+    open(place);
+    page.fill("#one-case textarea", "half a thought");
+    page.close();
+    page = newTab(cluster.processes().token());
+    open(place);
+    assertThat(page.locator("#one-case textarea")).hasValue("half a thought");
+
+    cluster.run("rules", "put", cluster.file("brief.sql", RULE.formatted("brief", 5, "")));
+    open("rules?name=brief");
+    assertThat(page.locator("#save-rule")).hasText("Replace brief");
+    page.fill("#rule-text", RULE.formatted("brief", 12345, ""));
+    page.click("#delete-rule");
+    assertThat(page.locator("#rule-outcome")).containsText("no longer applies");
+    assertThat(page.locator("#draft-list")).containsText("12345");
+  }
+
+  @Test
+  void aSearchIncludesItsLastMinute() throws Exception {
+    pay("late,other,0.9");
+    Instant end = Instant.ofEpochMilli(caseOf("late").get("last_end").asLong());
+    open("search?key=late&rule=grave");
+    page.fill("#search-form [name=rule]", "other");
+    page.fill(
+        "#search-form [name=until]",
+        DateTimeFormatter.ofPattern("uuuu-MM-dd'T'HH:mm")
+            .format(end.atZone(ZoneId.of("Europe/Zagreb"))));
+    page.click("#search-form button");
+    assertThat(page.locator("#found .key")).hasText("late");
+  }
+
+  @Test
+  void theCostliestRuleOfTheMomentIsNamed() throws Exception {
+    open("rules");
+    assertThat(page.locator("#rule-list li:has-text('busy')")).containsText("now takes");
+    String rows = "flood,busy,0.5\n".repeat(80_000);
+    cluster.run(
+        "send", "--stream=pay", "--site=s0", cluster.file("flood.csv", "buyer,kind,odd\n" + rows));
+    assertThat(page.locator("#rule-list li:has-text('busy')"))
+        .containsText("the most of all rules");
+  }
+
+  @Test
+  void aRefusalIsSeenWhereverTheUserIs() throws Exception {
+    cluster.run("rules", "put", cluster.file("long.sql", RULE.formatted("longer", 5, "")));
+    open("rules?name=longer");
+    assertThat(page.locator("#rule-list li:has-text('longer') .pill")).hasText("live");
+    cluster.processes().cut("s1");
+    try {
+      assertThat(page.locator("#rule-list li:has-text('longer') .pill")).hasText("pending");
+      page.fill("#rule-text", RULE.formatted("longer", 5, "").replace("1 HOUR", "5 HOURS"));
+      page.click("#save-rule");
+      open("cases");
+      assertThat(page.locator("#notices p:has-text('was refused')")).isInViewport();
+    } finally {
+      cluster.processes().heal("s1");
+      TestCluster.await(() -> cluster.attempt("status").exitCode() == 0);
+    }
+  }
+
+  @Test
+  void aReaderIsOfferedNoChangeButAWayOutAndOtherCoordinators() throws Exception {
+    pay("r,other,0.9");
+    page.close();
+    page =
+        newTab(
+            cluster
+                .run("token", "add", "iva", "--role=read", "--json")
+                .json()
+                .get("token")
+                .asText());
+    assertThat(page.locator("#account")).hasText("iva read only Sign out");
+    open("cases?key=r&id=" + caseOf("r").get("id"));
+    assertThat(page.locator("#found-case h2 .key")).hasText("r");
+    page.keyboard().press("f");
+    assertThat(page.locator("#found-case button, #cases input")).hasCount(0);
+    open("rules?name=other");
+    assertThat(page.locator("#try-rule")).isVisible();
+    assertThat(page.locator("#save-rule")).isHidden();
+    open("lists");
+    assertThat(page.locator("#list-create")).isHidden();
+
+    page.route("**/v1/overview*", route -> route.abort());
+    assertThat(page.locator("#health a")).hasText(new String[] {"c1", "c2"});
+    assertThat(page.locator("#health a").first().getAttribute("href"))
+        .isEqualTo(cluster.processes().node("c1").url() + "/#lists");
+    page.click("#account button");
+    assertThat(page.locator("#sign-in")).isVisible();
+    assertThat(page.locator("#token")).isEmpty();
+    assertThat(caseOf("r").get("status").asText()).isEqualTo("open");
+  }
+
+  private static Page newTab(String token) {
+    Page tab = browser.newTab();
+    tab.navigate(browser.address + "/#token=" + token);
+    assertThat(tab.locator("#health")).containsText("reachable");
+    return tab;
+  }
+
+  private void open(String place) {
+    page.navigate(browser.address + "/#" + place);
+  }
+
+  private void press(String key, String nextKey) {
+    page.keyboard().press(key);
+    assertThat(page.locator("#found-case:not([aria-busy]) h2 .key")).hasText(nextKey);
+  }
+
+  /** Returns once each row's buyer has a case. */
+  private static void pay(String... rows) throws Exception {
+    String file =
+        List.of(rows).stream().collect(Collectors.joining("\n", "buyer,kind,odd\n", "\n"));
+    cluster.run("send", "--stream=pay", "--site=s0", cluster.file("pay.csv", file));
+    for (String row : rows) {
+      TestCluster.await(() -> caseOf(row.substring(0, row.indexOf(','))).has("id"));
+    }
+  }
+
+  private static JsonNode caseOf(String key) throws Exception {
+    return coordinator.get("/v1/cases?key=" + key).at("/cases/0");
+  }
+}
