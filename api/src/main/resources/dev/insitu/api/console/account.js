@@ -7,8 +7,8 @@ import { useToken } from "./openid.js";
 let others = [];
 
 export function showAccount() {
-  const changes = me.rights.filter((right) => right !== "read");
-  show(byId("account"), html("bdi", {}, me.user), " ", span("pill", changes.length > 0 ? changes.join(", ") : "read only"), " ",
+  const role = ["administer", "rules", "cases"].find((right) => me.rights.includes(right)) ?? "read only";
+  show(byId("account"), html("bdi", {}, me.user), " ", span("pill", role), " ",
     button("Sign out", () => {
       useToken("");
       location.reload();

@@ -633,7 +633,7 @@ paths:
         - {$ref: "#/components/parameters/limit"}
       responses:
         "200":
-          description: A page. As CSV, its next is in the Next header.
+          description: A page, which may be short before the end. As CSV, its next is in the Next header.
           content:
             application/json:
               schema:

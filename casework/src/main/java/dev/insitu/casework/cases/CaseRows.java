@@ -1,5 +1,6 @@
 package dev.insitu.casework.cases;
 
+import java.util.function.Consumer;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
 import com.google.protobuf.MessageLite;
@@ -78,6 +79,11 @@ public final class CaseRows {
     return Rows.of(INDEX, term, ~id);
   }
 
+  /** An index row's value. Rows from before feature level 15 are empty. */
+  static byte[] rankOf(Case one) {
+    return Rows.of(one.getSeverity(), Double.doubleToLongBits(one.getProbability()));
+  }
+
   public static CaseAlert summaryOf(long offset, Command.Alert alert) {
     return CaseAlert.newBuilder()
         .setRule(alert.rule())
@@ -149,6 +155,24 @@ public final class CaseRows {
         indexKey(term, -1),
         (key, empty) -> ids.add(~Rows.number(key, 1)) && ids.size() < limit);
     return ids;
+  }
+
+  /** The places of all cases that have a term. */
+  void placesUnder(long term, Consumer<QueuePlace> visitor) {
+    store.scan(
+        STATE,
+        indexKey(term, Long.MAX_VALUE),
+        indexKey(term, -1),
+        (key, rank) -> {
+          long id = ~Rows.number(key, 1);
+          if (rank.length == 0) {
+            find(id).map(QueuePlace::of).ifPresent(visitor);
+          } else {
+            double probability = Double.longBitsToDouble(Rows.number(rank, 1));
+            visitor.accept(new QueuePlace((int) Rows.number(rank, 2), probability, id));
+          }
+          return true;
+        });
   }
 
   Optional<CaseAlert> alertLike(long id, CaseAlert alert) {

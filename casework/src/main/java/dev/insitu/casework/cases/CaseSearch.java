@@ -1,5 +1,7 @@
 package dev.insitu.casework.cases;
 
+import java.util.function.Consumer;
+import java.util.PriorityQueue;
 import dev.insitu.alertlog.records.Spellings;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseStatus;
@@ -60,7 +62,7 @@ public record CaseSearch(
     long next = before;
     for (int examined = 0; examined < MOST_EXAMINED; examined += idsAScan) {
       List<Long> ids =
-          candidates(rows, leastSeverity, Severity.values().length, next, idsAScan)
+          candidates(rows, next, idsAScan)
               .sorted(Comparator.reverseOrder())
               .limit(idsAScan)
               .toList();
@@ -85,43 +87,63 @@ public record CaseSearch(
   public record Queue(List<Case> cases, Optional<QueuePlace> next) {}
 
   /**
-   * The worst matching cases that stand before a place. The index knows no probabilities, so it
-   * reads all candidates of the severities that the page reaches.
+   * The worst matching cases that stand before a place. It goes through the index of each severity
+   * that the page reaches, and reads the cases only until the page is full.
    */
   public Queue queue(CaseRows rows, QueuePlace before, int limit) {
-    TreeMap<QueuePlace, Case> worst = new TreeMap<>();
-    int severity = Math.min(before.severity(), Severity.values().length);
-    while (severity >= leastSeverity && worst.size() <= limit) {
-      int least = keys.isEmpty() && !hasAssignee() ? severity : leastSeverity;
-      candidates(rows, least, severity, Long.MAX_VALUE, Integer.MAX_VALUE)
-          .flatMap(id -> rows.find(id).stream())
-          .filter(one -> matches(one) && QueuePlace.of(one).compareTo(before) < 0)
-          .forEach(
-              one -> {
-                worst.put(QueuePlace.of(one), one);
-                if (worst.size() > limit + 1) {
-                  worst.pollFirstEntry();
-                }
-              });
-      severity = least - 1;
+    List<Case> found = new ArrayList<>();
+    QueuePlace last = before;
+    int examined = 0;
+    for (int most = Math.min(before.severity(), Severity.values().length), least;
+        most >= leastSeverity;
+        most = least - 1) {
+      least = keys.isEmpty() && !hasAssignee() ? most : leastSeverity;
+      for (PriorityQueue<QueuePlace> places = placesOf(rows, least, most, last); !places.isEmpty(); ) {
+        QueuePlace place = places.remove();
+        Optional<Case> match = rows.find(place.id()).filter(this::matches);
+        if (++examined > MOST_EXAMINED || (match.isPresent() && found.size() == limit)) {
+          return new Queue(found, Optional.of(last));
+        }
+        // A case whose status changes meanwhile can be met under both.
+        match.filter(one -> !found.contains(one)).ifPresent(found::add);
+        last = place;
+      }
     }
-    List<Case> page = worst.descendingMap().values().stream().limit(limit).toList();
-    return new Queue(
-        page,
-        worst.size() > limit ? Optional.of(QueuePlace.of(page.get(limit - 1))) : Optional.empty());
+    return new Queue(found, Optional.empty());
+  }
+
+  private PriorityQueue<QueuePlace> placesOf(CaseRows rows, int least, int most, QueuePlace before) {
+    PriorityQueue<QueuePlace> places = new PriorityQueue<>(Comparator.reverseOrder());
+    Consumer<QueuePlace> keep =
+        place -> {
+          if (place.compareTo(before) < 0) {
+            places.add(place);
+          }
+        };
+    if (keys.isEmpty()) {
+      statuses.stream()
+          .flatMap(status -> termsOf(status, least, most))
+          .forEach(term -> rows.placesUnder(term, keep));
+    } else {
+      idsOfKeys(rows).flatMap(id -> rows.find(id).stream()).map(QueuePlace::of).forEach(keep);
+    }
+    return places;
+  }
+
+  private Stream<Long> idsOfKeys(CaseRows rows) {
+    return keys.stream().flatMap(key -> rows.idsOf(key).all());
   }
 
   private boolean hasAssignee() {
     return assignee != null && !assignee.isEmpty();
   }
 
-  /** A search by key or assignee gives those of all severities. */
-  private Stream<Long> candidates(CaseRows rows, int least, int most, long before, int limit) {
+  private Stream<Long> candidates(CaseRows rows, long before, int limit) {
     return keys.isEmpty()
         ? statuses.stream()
-            .flatMap(status -> termsOf(status, least, most))
+            .flatMap(status -> termsOf(status, leastSeverity, Severity.values().length))
             .flatMap(term -> rows.idsUnder(term, before, limit).stream())
-        : keys.stream().flatMap(key -> rows.idsOf(key).all()).filter(id -> id < before);
+        : idsOfKeys(rows).filter(id -> id < before);
   }
 
   private Stream<Long> termsOf(CaseStatus status, int least, int most) {

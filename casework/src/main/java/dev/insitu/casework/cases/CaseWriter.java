@@ -1,5 +1,7 @@
 package dev.insitu.casework.cases;
 
+import java.util.Arrays;
+import java.util.function.BooleanSupplier;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
 import dev.insitu.alertlog.records.RecordLog;
@@ -33,13 +35,17 @@ final class CaseWriter {
   private final CaseRows rows;
   private final RecordLog records;
   private final StateMap<CaseTally> tallies;
+  private final BooleanSupplier ranks;
   private long nextId;
 
   /** Those that the command under way has changed. */
   private final Map<String, CasesOfKey> unwritten = new TreeMap<>();
 
-  CaseWriter(KeyValueStore store, StateMaps maps, RecordLog records) {
-
+  /**
+   * @param ranks whether every voter's build keeps the ranks in the index up to date
+   */
+  CaseWriter(KeyValueStore store, StateMaps maps, RecordLog records, BooleanSupplier ranks) {
+    this.ranks = ranks;
     this.records = records;
     rows = new CaseRows(store);
     tallies = maps.ofRows("case tally", CaseTally.parser());
@@ -77,7 +83,7 @@ final class CaseWriter {
 
   void put(Batch batch, @Nullable Case old, Case next) {
     batch.put(STATE, CaseRows.caseKey(next.getId()), next.toByteArray());
-    reindex(batch, next.getId(), old == null ? Set.of() : CaseTerms.of(old), CaseTerms.of(next));
+    reindex(batch, old, next);
     if (old == null || old.getStatus() != next.getStatus()) {
       unwritten.computeIfAbsent(next.getKey(), rows::idsOf).put(batch, next);
     }
@@ -93,7 +99,7 @@ final class CaseWriter {
     long id = old.getId();
     batch.delete(STATE, CaseRows.caseKey(id));
     unwritten.computeIfAbsent(old.getKey(), rows::idsOf).remove(batch, id);
-    reindex(batch, id, CaseTerms.of(old), Set.of());
+    CaseTerms.of(old).forEach(term -> batch.delete(STATE, CaseRows.indexKey(term, id)));
     count(batch, old, -1);
     if (old.getEditedMs() != 0) {
       for (CaseEdit edit : rows.edits(id, 0, Integer.MAX_VALUE)) {
@@ -150,15 +156,20 @@ final class CaseWriter {
     return one.getRulesList().stream().map(CaseRule::getName).toList();
   }
 
-  private static void reindex(Batch batch, long id, Set<Long> before, Set<Long> after) {
+  private void reindex(Batch batch, @Nullable Case old, Case next) {
+    long id = next.getId();
+    Set<Long> before = old == null ? Set.of() : CaseTerms.of(old);
+    Set<Long> after = CaseTerms.of(next);
+    boolean moves = old == null || !QueuePlace.of(old).equals(QueuePlace.of(next));
+    byte[] rank = ranks.getAsBoolean() ? CaseRows.rankOf(next) : NOTHING;
     for (long term : before) {
       if (!after.contains(term)) {
         batch.delete(STATE, CaseRows.indexKey(term, id));
       }
     }
     for (long term : after) {
-      if (!before.contains(term)) {
-        batch.put(STATE, CaseRows.indexKey(term, id), NOTHING);
+      if (moves || !before.contains(term)) {
+        batch.put(STATE, CaseRows.indexKey(term, id), rank);
       }
     }
   }

@@ -1,5 +1,7 @@
 package dev.insitu.lab.client;
 
+import dev.insitu.lab.traffic.Mediation;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.message.Command;
@@ -73,8 +75,10 @@ public final class Answers {
 
   private static Event call(String site, JsonNode event) {
     List<Value> values =
-        Traffic.CALLS.columns().stream()
-            .map(it -> value(it.type(), event.path(it.name())))
+        Stream.concat(
+                Traffic.CALLS.columns().stream().map(it -> value(it.type(), event.path(it.name()))),
+                Stream.ofNullable(event.get(Mediation.ID_COLUMN))
+                    .map(id -> value(Schema.Type.INT, id)))
             .toList();
     return new Event(event.path("time").asLong(), site, values);
   }
