@@ -196,7 +196,7 @@ class ConsoleMishapsTest {
   void aVerdictCoversNoUnseenComment() throws Exception {
     long id = caseOf("oda");
     open("case?id=" + id);
-    assertThat(page.locator("#one-case tbody tr")).hasCount(1);
+    assertThat(page.locator("#one-case .case-alerts tbody tr")).hasCount(1);
     coordinator.change("PATCH", "/v1/cases/" + id, "{\"comment\": \"she confirmed the theft\"}");
     click("Close as a false alarm");
     assertThat(page.locator("#one-case blockquote")).hasText("she confirmed the theft");
@@ -265,10 +265,10 @@ class ConsoleMishapsTest {
   void aVerdictCoversNoUnseenAlert() throws Exception {
     long id = caseOf("eli");
     open("case?id=" + id);
-    assertThat(page.locator("#one-case tbody tr")).hasCount(1);
+    assertThat(page.locator("#one-case .case-alerts tbody tr")).hasCount(1);
     pay("eli,x,x,200", "eli", 2);
     click("Close as a false alarm");
-    assertThat(page.locator("#one-case tbody tr")).hasCount(2);
+    assertThat(page.locator("#one-case .case-alerts tbody tr")).hasCount(2);
     assertThat(statusOf(id)).isEqualTo("open");
     click("Close as fraud");
     assertThat(page.locator("#one-case h2 .pill")).hasText("fraud");
