@@ -49,6 +49,9 @@ class QueueTest {
   static void start(@TempDir Path root) throws Exception {
     String rules =
         "CREATE STREAM pay (buyer TEXT, kind TEXT, odd UNCERTAIN BOOLEAN);\n"
+            + "CREATE TABLE caps (buyer TEXT PRIMARY KEY, cap INT);\n"
+            + RULE.formatted("barring", 1, "THEN ADD KEY TO LIST barred FOR 1 DAY")
+                .replace("AND odd", "AND odd AND LOOKUP(caps.cap, buyer) > 5")
             + RULE.formatted("grave", 1, "SEVERITY HIGH")
             + RULE.formatted("slight", 1, "SEVERITY LOW")
             + RULE.formatted("many", 1, "")
@@ -151,6 +154,30 @@ class QueueTest {
     assertThat(page.locator("#cases .pill"))
         .hasText(new String[] {"false alarm", "open", "false alarm", "open"});
     assertThat(caseOf("k2").get("status").asText()).isEqualTo("open");
+  }
+
+  @Test
+  void aLookupBarsAKeyAndAFalseAlarmOffersToLiftThat() throws Exception {
+    open("tables?table=caps");
+    Path rows = Path.of(cluster.file("caps.csv", "buyer,cap\n<b>x,77\n+9/9,88\n").toString());
+    page.setInputFiles("#tables-view [type=file]", rows);
+    page.click("button:text-is('Replace all rows')");
+    assertThat(page.locator("#table-rows td")).hasText(new String[] {"+9/9", "88", "<b>x", "77"});
+    assertThat(page.locator("#table-names")).containsText("At all sites");
+    page.click("#notices button");
+
+    pay("+9/9,barring,0.9");
+    open("cases?rule=barring");
+    assertThat(page.locator("#cases .key")).hasCount(1);
+    press("j", "+9/9");
+    assertThat(page.locator(".case-evidence")).containsText("put the key on barred until");
+    assertThat(page.locator(".case-evidence td:text-is('88')")).isVisible();
+    page.keyboard().press("a");
+    assertThat(page.locator("#notices")).containsText("still on barred");
+    assertThat(coordinator.get("/v1/lists/barred").get("size").asInt()).isOne();
+    page.click("button:text-is('Take it off barred')");
+    assertThat(page.locator("#notices")).containsText("no longer on barred");
+    assertThat(coordinator.get("/v1/lists/barred").get("size").asInt()).isZero();
   }
 
   @Test

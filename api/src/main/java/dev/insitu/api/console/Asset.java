@@ -64,7 +64,7 @@ public record Asset(String name, String mediaType, byte[] content) {
                 "rules.js",
                 "search.js",
                 "sites.js",
-                "traffic.js",
+                "tables.js", "traffic.js",
                 "verdicts.js",
                 "versions.js",
                 "watch.js",

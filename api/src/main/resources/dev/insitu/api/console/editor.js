@@ -38,9 +38,9 @@ const listed = (wanted) => rules.find((rule) => rule.name === wanted);
 export const rulesPage = {
   name: "rules",
   title: "Rules",
-  start(main, { streams }) {
+  start(main, { streams, tables = [] }) {
     template = templateFor(streams[0]);
-    show(byId("streams"), streams.map((stream) => stream.text).join("\n\n"));
+    show(byId("streams"), [...streams, ...tables].map((one) => one.text ?? one).join("\n\n"));
     editor.addEventListener("input", () => edit({ ...draft, text: editor.value }));
     startBacktests(showActions);
     startVersions(main, VERSION_ACTIONS);

@@ -33,9 +33,10 @@ export async function fetchEvidence(offset, shadow) {
     get(address(`${pathOf(offset)}/rise`, { shadow })).catch((problem) => (isPassing(problem) ? Promise.reject(problem) : undefined)),
     get("v1/streams"),
   ]);
-  const columns = columnsOf(window?.stream, streams) ?? columnsIn(alert.events);
+  const lookups = columnsIn(alert.events).filter(({ name }) => name.includes("("));
+  const columns = columnsOf(window?.stream, streams)?.concat(lookups) ?? columnsIn(alert.events);
   const others = columns.filter(({ name }) => name !== window?.column);
-  return { alert, history, window, drawIn: (width) => [revisions(alert, history), reasons(alert), details(alert, others, rise, width)] };
+  return { alert, history, window, drawIn: (width) => [deed(alert), revisions(alert, history), reasons(alert), details(alert, others, rise, width)] };
 }
 
 export const columnsIn = (events) =>
@@ -58,6 +59,14 @@ function heading(alert, window) {
       !alert.shadow && link("cases", { key: alert.key, status: "all" }, "Its cases"),
       link("alert", { offset: alert.offset, shadow: alert.shadow }, "Link to this alert")),
   ];
+}
+
+function deed({ action, key }) {
+  if (!action) return false;
+  const list = link("lists", { list: action.list, from: key }, action.list);
+  return action.acted
+    ? html("p", { class: "note" }, "This alert put the key on ", list, "expires_at" in action && ` until ${dateTime(action.expires_at)}`, ".")
+    : html("p", { class: "note bad" }, "This alert did not put the key on ", list, `: ${action.reason}.`);
 }
 
 function revisions(alert, history) {

@@ -9,7 +9,7 @@ import { announce } from "./notices.js";
 
 const PAGE = 50;
 const REFRESH_MS = 1000;
-const UPLOAD_LIMIT_MS = 3_600_000;
+export const UPLOAD_LIMIT_MS = 3_600_000;
 const HOUR_MS = 3_600_000;
 const LIVES = [["never", ""], ["in an hour", HOUR_MS], ["in a day", 24 * HOUR_MS], ["in 7 days", 168 * HOUR_MS], ["in 30 days", 720 * HOUR_MS]];
 
@@ -114,7 +114,7 @@ async function refresh() {
   if (shownVersion !== undefined && shownVersion !== current.version) showEntries();
 }
 
-function reach({ version, lacking, holding_lost_changes: lost }) {
+export function reach({ version, lacking, holding_lost_changes: lost }) {
   if (lost) return span("bad", `The coordinators have lost changes that ${some(lost)} still use. Put the whole list again.`);
   if (version === 0) return "Never filled";
   return lacking.length > 0 ? span("bad", `Not yet at ${some(lacking)}`) : "At all sites";

@@ -27,12 +27,12 @@ function route() {
   page.open?.(new URLSearchParams(query.replaceAll("+", "%2B")));
 }
 
-function start(streams) {
+function start(schemas) {
   byId("sign-in").hidden = true;
   document.body.classList.toggle("may-rules", me.rights.includes("rules"));
   showAccount();
   for (const label of document.querySelectorAll(".zone")) show(label, `(${zone()})`);
-  for (const page of pages) page.start?.(viewOf(page), { streams });
+  for (const page of pages) page.start?.(viewOf(page), schemas);
   addEventListener("hashchange", route);
   route();
 }
@@ -42,10 +42,10 @@ async function signIn() {
   const button = byId("sign-in").querySelector("button");
   button.disabled = true;
   try {
-    const { streams } = await patiently(() => get("v1/streams"));
+    const schemas = await patiently(() => get("v1/streams"));
     await get("v1/alerts?limit=1");
     Object.assign(me, await get("v1/me"));
-    start(streams);
+    start(schemas);
   } catch (problem) {
     if (problem instanceof Error) reportError(problem);
     button.disabled = false;

@@ -43,6 +43,8 @@ export function ruleRow(rule, href, ...more) {
     rule.unreachable.length > 0 && `can't reach ${some(rule.unreachable)}`,
     "lag_ms" in rule && `alerts are ${duration(rule.lag_ms)} late`,
     rule.counts_from > 0 && `counts events saved since ${dateTime(rule.counts_from)}`,
+    "action" in rule && `has added ${amount(rule.action.added_in_last_hour)} keys to ${rule.action.list} in the last hour`,
+    rule.action?.last_not_acted && `did not act at ${dateTime(rule.action.last_not_acted.at)}: ${rule.action.last_not_acted.reason}`,
     "preparing" in rule && `v${rule.preparing.version} is ${rule.preparing.percent}% prepared`,
     "refused" in rule && `v${rule.refused.version} was not accepted${state === "refused" ? "" : `, so v${rule.version} stays`}: ${rule.reason}`,
     ...more,
