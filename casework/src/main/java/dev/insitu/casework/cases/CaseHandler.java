@@ -55,7 +55,12 @@ public final class CaseHandler implements StateHandler {
     this.records = records;
     this.catalog = catalog;
     rows = new CaseRows(store);
-    writer = new CaseWriter(store, maps, records, () -> catalog.ruleSet().catalog().level().allows(FeatureLevel.V15));
+    writer =
+        new CaseWriter(
+            store,
+            maps,
+            records,
+            () -> catalog.ruleSet().catalog().level().allows(FeatureLevel.V15));
   }
 
   @Override

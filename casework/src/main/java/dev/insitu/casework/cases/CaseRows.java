@@ -1,6 +1,5 @@
 package dev.insitu.casework.cases;
 
-import java.util.function.Consumer;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
 import com.google.protobuf.MessageLite;
@@ -23,6 +22,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 

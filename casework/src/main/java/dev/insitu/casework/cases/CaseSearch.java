@@ -1,7 +1,5 @@
 package dev.insitu.casework.cases;
 
-import java.util.function.Consumer;
-import java.util.PriorityQueue;
 import dev.insitu.alertlog.records.Spellings;
 import dev.insitu.protocol.proto.Case;
 import dev.insitu.protocol.proto.CaseStatus;
@@ -12,8 +10,9 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.PriorityQueue;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -98,7 +97,8 @@ public record CaseSearch(
         most >= leastSeverity;
         most = least - 1) {
       least = keys.isEmpty() && !hasAssignee() ? most : leastSeverity;
-      for (PriorityQueue<QueuePlace> places = placesOf(rows, least, most, last); !places.isEmpty(); ) {
+      for (PriorityQueue<QueuePlace> places = placesOf(rows, least, most, last);
+          !places.isEmpty(); ) {
         QueuePlace place = places.remove();
         Optional<Case> match = rows.find(place.id()).filter(this::matches);
         if (++examined > MOST_EXAMINED || (match.isPresent() && found.size() == limit)) {
@@ -112,7 +112,8 @@ public record CaseSearch(
     return new Queue(found, Optional.empty());
   }
 
-  private PriorityQueue<QueuePlace> placesOf(CaseRows rows, int least, int most, QueuePlace before) {
+  private PriorityQueue<QueuePlace> placesOf(
+      CaseRows rows, int least, int most, QueuePlace before) {
     PriorityQueue<QueuePlace> places = new PriorityQueue<>(Comparator.reverseOrder());
     Consumer<QueuePlace> keep =
         place -> {

@@ -1,7 +1,5 @@
 package dev.insitu.casework.cases;
 
-import java.util.Arrays;
-import java.util.function.BooleanSupplier;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
 import dev.insitu.alertlog.records.RecordLog;
@@ -22,6 +20,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Writes cases, and keeps their index and their tallies in step with them. */

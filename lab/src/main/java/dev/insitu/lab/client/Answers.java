@@ -1,8 +1,7 @@
 package dev.insitu.lab.client;
 
-import dev.insitu.lab.traffic.Mediation;
-import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.lab.traffic.Mediation;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.KeyStatus;
@@ -15,6 +14,7 @@ import dev.insitu.site.store.SavedEvent;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Reads a cluster's JSON answers about the stream of calls. */
 public final class Answers {
