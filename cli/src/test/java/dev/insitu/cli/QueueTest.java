@@ -49,7 +49,7 @@ class QueueTest {
   static void start(@TempDir Path root) throws Exception {
     String rules =
         "CREATE STREAM pay (buyer TEXT, kind TEXT, odd UNCERTAIN BOOLEAN);\n"
-            + "CREATE TABLE caps (buyer TEXT PRIMARY KEY, cap INT);\n"
+            + "CREATE TABLE caps (buyer TEXT PRIMARY KEY, cap INT);\nCREATE LIST barred;\n"
             + RULE.formatted("barring", 1, "THEN ADD KEY TO LIST barred FOR 1 DAY")
                 .replace("AND odd", "AND odd AND LOOKUP(caps.cap, buyer) > 5")
             + RULE.formatted("grave", 1, "SEVERITY HIGH")
