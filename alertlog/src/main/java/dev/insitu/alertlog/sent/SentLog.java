@@ -165,6 +165,19 @@ public final class SentLog implements StateHandler {
     return lane.withinMs() > LONGEST_SHORT_WINDOW_MS;
   }
 
+  /** The start of the first period that the windows of new events reach, if those are short. */
+  public long liveFromMs(long nowMs) {
+    long windowMs = Math.min(longestWindowMs(), LONGEST_SHORT_WINDOW_MS);
+    return Period.at(Period.SHORT_BITS, nowMs - windowMs).firstMs();
+  }
+
+  private long longestWindowMs() {
+    return catalog.ruleSet().held().all().stream()
+        .mapToLong(held -> held.rule().withinMs())
+        .max()
+        .orElse(0);
+  }
+
   public PushedSlots pushedSlots() {
     return pushedSlots;
   }
@@ -397,11 +410,7 @@ public final class SentLog implements StateHandler {
 
   @Override
   public void expire(Batch batch, long horizonMs) {
-    long longestMs =
-        catalog.ruleSet().held().all().stream()
-            .mapToLong(held -> held.rule().withinMs())
-            .max()
-            .orElse(0);
+    long longestMs = longestWindowMs();
     // The horizon is that of the latest stream.
     long usualMs = settled.usualHorizonMs();
     for (Period period : periods) {

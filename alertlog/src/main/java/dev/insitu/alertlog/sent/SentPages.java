@@ -35,9 +35,10 @@ public final class SentPages {
   private record Piece(SentLog.Shelf shelf, long position, Block block) {}
 
   /**
-   * @param filled the blocks that are whole with this page
+   * @param filled the blocks that are whole with this page, from that instant on
    */
-  private record Page(long loads, String site, List<Piece> pieces, List<BlockRange> filled) {}
+  private record Page(
+      long loads, String site, List<Piece> pieces, List<BlockRange> filled, long fromMs) {}
 
   private final SentLog log;
   private final KeyValueStore store;
@@ -64,6 +65,15 @@ public final class SentPages {
     return arrived.stream().anyMatch(page -> page.site().equals(site));
   }
 
+  /** The first question for a site's events from an instant on. It may be for no blocks. */
+  public SentQuestion question(String site, long fromMs) {
+    return SentQuestion.newBuilder()
+        .setSite(site)
+        .setFromMs(fromMs)
+        .addAllRanges(log.unfetched.rangesOf(site, fromMs))
+        .build();
+  }
+
   /** A page has rows of about so many bytes. */
   public SentAnswer answer(SentQuestion question, int mostBytes) {
     long loadsBefore = loads();
@@ -72,13 +82,13 @@ public final class SentPages {
     List<BlockRange> ranges =
         BlockRanges.without(
             BlockRanges.without(question.getRangesList(), List.of(ahead)),
-            log.unfetched.rangesOf(question.getSite()));
+            log.unfetched.rangesOf(question.getSite(), question.getFromMs()));
     SentAnswer.Builder answer = SentAnswer.newBuilder().setId(question.getId());
     if (ranges.isEmpty()) {
       return answer.build();
     }
     Reading reading = new Reading(ranges, mostBytes);
-    reading.read(question.getSite(), question.getFrom().toByteArray());
+    reading.read(question.getSite(), question.getFrom().toByteArray(), question.getFromMs());
     if (!log.unfetched.isUnknown() && loads() == loadsBefore) {
       answer.addAllRanges(ranges).setNext(ByteString.copyFrom(reading.next));
       write(reading.pieces, answer);
@@ -98,12 +108,16 @@ public final class SentPages {
       this.room = mostBytes;
     }
 
-    void read(String site, byte[] from) {
+    void read(String site, byte[] from, long fromMs) {
+      long lastMs = ranges.stream().mapToLong(BlockRange::getLastMs).max().orElseThrow();
       for (Period period : log.periodsInRowOrder()) {
         SentLog.Shelf shelf = new SentLog.Shelf(period, site);
         byte[] first = SentLog.rowOf(shelf, ranges.get(0).getFirst());
         byte[] until = SentLog.rowOf(shelf, ranges.get(ranges.size() - 1).getLast() + 1);
-        if (next.length == 0 && Arrays.compareUnsigned(from, until) < 0) {
+        if (next.length == 0
+            && period.lastMs() >= fromMs
+            && period.firstMs() <= lastMs
+            && Arrays.compareUnsigned(from, until) < 0) {
           store.scan(
               KeyValueStore.Table.MARKS,
               Arrays.compareUnsigned(from, first) > 0 ? from : first,
@@ -159,7 +173,8 @@ public final class SentPages {
    * @param firstLoads as {@link #loads} was before the first of them was asked for
    * @throws dev.insitu.protocol.codec.WireException if the page is garbled
    */
-  public void take(String site, SentAnswer answer, long firstLoads) {
+  public void take(SentQuestion question, SentAnswer answer, long firstLoads) {
+    String site = question.getSite();
     List<SentEvent> events = eventsOf(answer);
     List<Piece> pieces = new ArrayList<>();
     long position = 0;
@@ -185,7 +200,7 @@ public final class SentPages {
       }
     }
     List<BlockRange> filled = answer.getNext().isEmpty() ? answer.getRangesList() : List.of();
-    arrived.add(new Page(firstLoads, site, pieces, filled));
+    arrived.add(new Page(firstLoads, site, pieces, filled, question.getFromMs()));
   }
 
   private static List<SentEvent> eventsOf(SentAnswer answer) {
@@ -213,7 +228,7 @@ public final class SentPages {
         store.write(rows);
         log.indexWritten();
         Batch ranges = new Batch();
-        log.unfetched.remove(ranges, page.site(), page.filled());
+        log.unfetched.remove(ranges, page.site(), page.filled(), page.fromMs());
         store.write(ranges);
       }
     }

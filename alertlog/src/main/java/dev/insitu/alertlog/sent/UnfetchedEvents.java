@@ -3,10 +3,12 @@ package dev.insitu.alertlog.sent;
 import dev.insitu.alertlog.store.KeyValueStore.Batch;
 import dev.insitu.alertlog.store.StateMap;
 import dev.insitu.alertlog.store.StateMaps;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.SentCommands.Outline;
 import dev.insitu.protocol.proto.AbridgeableSite;
 import dev.insitu.protocol.proto.BlockRange;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 
@@ -55,13 +57,17 @@ public final class UnfetchedEvents {
     return rowOf(site).getMissingList();
   }
 
+  /** Only those that may have events from this instant on. */
+  List<BlockRange> rangesOf(String site, long fromMs) {
+    return rangesOf(site).stream().filter(range -> range.getLastMs() >= fromMs).toList();
+  }
+
   /**
    * Whether some may be from this instant or later. Ask this before and after reading the site's
    * rows.
    */
   public boolean reach(String site, long timeMs) {
-    return isUnknown
-        || (hasAny && rangesOf(site).stream().anyMatch(range -> range.getLastMs() >= timeMs));
+    return isUnknown || (hasAny && !rangesOf(site, timeMs).isEmpty());
   }
 
   /** The position of the site's last abridgeable block. All replicas agree on it. */
@@ -100,10 +106,17 @@ public final class UnfetchedEvents {
     }
   }
 
-  /** Call it only once the store has the site's rows of these blocks. */
-  void remove(Batch batch, String site, List<BlockRange> filled) {
+  /** Call it only once the store has the site's events of these blocks, from an instant on. */
+  void remove(Batch batch, String site, List<BlockRange> filled, long fromMs) {
     if (!rangesOf(site).isEmpty()) {
-      put(batch, rowOf(site).toBuilder(), BlockRanges.without(rangesOf(site), filled));
+      List<BlockRange> left = BlockRanges.without(rangesOf(site), filled);
+      if (fromMs > Time.MIN_TIME) {
+        for (BlockRange older : BlockRanges.without(rangesOf(site), left)) {
+          left.add(older.toBuilder().setLastMs(Math.min(older.getLastMs(), fromMs - 1)).build());
+        }
+        left.sort(Comparator.comparingLong(BlockRange::getFirst));
+      }
+      put(batch, rowOf(site).toBuilder(), left);
       hasAny = bySite.values().stream().anyMatch(it -> it.getMissingCount() > 0);
     }
   }
@@ -113,7 +126,7 @@ public final class UnfetchedEvents {
       List<BlockRange> old =
           rangesOf(site).stream().filter(it -> it.getLastMs() < beforeMs).toList();
       if (!old.isEmpty()) {
-        remove(batch, site, old);
+        remove(batch, site, old, Time.MIN_TIME);
       }
     }
   }

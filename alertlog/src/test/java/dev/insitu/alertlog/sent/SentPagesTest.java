@@ -42,24 +42,35 @@ class SentPagesTest {
     }
 
     SentQuestion question(String site) {
-      return SentQuestion.newBuilder()
-          .setSite(site)
-          .addAllRanges(sent.unfetched.rangesOf(site))
-          .build();
+      return sent.pages.question(site, Time.MIN_TIME);
     }
 
     void fetch(String site, Replica source, Runnable afterEachPage) {
+      fetch(question(site), source, afterEachPage);
+    }
+
+    void fetch(SentQuestion first, Replica source, Runnable afterEachPage) {
       long loads = sent.pages.loads();
-      SentQuestion.Builder question = question(site).toBuilder();
+      SentQuestion.Builder question = first.toBuilder();
       for (SentAnswer page = source.sent.pages.answer(question.build(), 500);
           page.getRangesCount() > 0;
           page = source.sent.pages.answer(question.build(), 500)) {
-        sent.pages.take(site, page, loads);
+        sent.pages.take(first, page, loads);
         log.apply(new Command.Fence(0));
         afterEachPage.run();
         question.clearRanges().setFrom(page.getNext());
         question.addAllRanges(page.getNext().isEmpty() ? List.of() : page.getRangesList());
       }
+    }
+
+    List<SentEvent> eventsFrom(long timeMs) {
+      List<SentEvent> events = new ArrayList<>();
+      store.scan(
+          KeyValueStore.Table.MARKS,
+          new byte[0],
+          Rows.END,
+          (key, value) -> events.addAll(SentLog.decode(value).events()));
+      return events.stream().filter(it -> it.event().time() >= timeMs).toList();
     }
 
     List<String> rows() {
@@ -101,6 +112,17 @@ class SentPagesTest {
       }
     }
 
+    long liveMs = whole.sent.liveFromMs(1_600_000);
+    for (Replica own : replicas) {
+      for (Replica source : seed < 60 ? replicas : List.of(whole)) {
+        for (String site : own.sent.unfetched.sites()) {
+          own.fetch(own.sent.pages.question(site, liveMs), source, () -> {});
+        }
+      }
+      assertThat(own.sent.unfetched.sites()).noneMatch(it -> own.sent.unfetched.reach(it, liveMs));
+      assertThat(own.eventsFrom(liveMs)).isNotEmpty().isEqualTo(whole.eventsFrom(liveMs));
+    }
+    assertThat(replicas).anyMatch(own -> own.rows().size() < whole.rows().size());
     for (Replica own : replicas) {
       for (Replica source : seed < 60 ? replicas : List.of(whole)) {
         own.sent.unfetched.sites().forEach(site -> own.fetch(site, source, () -> {}));
@@ -163,7 +185,7 @@ class SentPagesTest {
     SentAnswer.Builder page = whole.sent.pages.answer(spared.question("s0"), 500).toBuilder();
     page.getShelvesBuilder(0).setEvents(0, 2);
 
-    assertThatThrownBy(() -> spared.sent.pages.take("s0", page.build(), 0))
+    assertThatThrownBy(() -> spared.sent.pages.take(spared.question("s0"), page.build(), 0))
         .isInstanceOf(WireException.class);
   }
 

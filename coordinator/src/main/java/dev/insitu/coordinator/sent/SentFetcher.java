@@ -9,7 +9,6 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
-import dev.insitu.protocol.proto.BlockRange;
 import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.protocol.proto.SentAnswer;
 import dev.insitu.protocol.proto.SentQuestion;
@@ -23,6 +22,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,11 +33,14 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Alerts that leave a site out wait for its events, so those are fetched at once, from whoever
  * has them. The others follow slowly, and cross between locations once: the team's first member
- * fetches them, and its teammates ask that.
+ * fetches them, and its teammates ask that. Either way, the events of the live windows come first.
  */
 public final class SentFetcher {
   /** A worker takes about 10 ms for such a page, at either end. */
   private static final int PAGE_BYTES = 64 << 10;
+
+  /** With so much at once, ten minutes of a site in a storm take five round trips. */
+  private static final int URGENT_PAGE_BYTES = 3 * PAGE_BYTES;
 
   private static final int MOST_URGENT = 16;
 
@@ -133,7 +137,7 @@ public final class SentFetcher {
     if (!isFit) {
       send(from, SentAnswer.newBuilder().setId(question.getId()).build());
     } else {
-      int mostBytes = limits.bytes(PAGE_BYTES);
+      int mostBytes = limits.bytes(question.getUrgent() ? URGENT_PAGE_BYTES : PAGE_BYTES);
       workers.execute(
           () -> {
             SentAnswer answer = log.pages.answer(question, mostBytes);
@@ -158,12 +162,12 @@ public final class SentFetcher {
       refuse(fetch);
       return;
     }
-    String site = fetch.question.getSite();
+    SentQuestion question = fetch.question;
     fetch.stage = Stage.READING;
     workers.execute(
         () -> {
           try {
-            log.pages.take(site, answer, fetch.loads);
+            log.pages.take(question, answer, fetch.loads);
             outcomes.add(() -> goOn(fetch, answer));
           } catch (WireException garbled) {
             outcomes.add(() -> refuse(fetch));
@@ -221,12 +225,24 @@ public final class SentFetcher {
     }
     if (isSettled && Math.abs(nowMs - slowMs) >= SLOW_PAGE_MS && countUnderWay() < MOST_SLOW) {
       slowMs = nowMs;
-      for (String site : log.unfetched.sites()) {
+      for (String site : sitesInTurn(nowMs)) {
         if (!urgent.contains(site) && ask(site, view, false, nowMs)) {
           break;
         }
       }
     }
+  }
+
+  private List<String> sitesInTurn(long nowMs) {
+    List<String> sites = log.unfetched.sites();
+    if (sites.isEmpty()) {
+      return sites;
+    }
+    long fromMs = log.liveFromMs(nowMs);
+    Map<Boolean, List<String>> byNeed =
+        sites.stream()
+            .collect(Collectors.partitioningBy(site -> log.unfetched.reach(site, fromMs)));
+    return Stream.of(true, false).map(byNeed::get).flatMap(List::stream).toList();
   }
 
   private long countUnderWay() {
@@ -247,24 +263,27 @@ public final class SentFetcher {
     }
     fetch.stage = Stage.ASKED;
     fetch.askedMs = nowMs;
-    MessageBody body = MessageBody.newBuilder().setSentQuestion(fetch.question).build();
+    MessageBody body =
+        MessageBody.newBuilder()
+            .setSentQuestion(fetch.question.toBuilder().setUrgent(isUrgent))
+            .build();
     network.send(sources.get(fetch.turn % sources.size()), new Message.Envelope(body));
     return true;
   }
 
   private @Nullable Fetch begin(String site, long nowMs) {
     long loads = log.pages.loads();
-    if (log.pages.hasUnwritten(site) || restingMs.containsKey(site)) {
+    if (log.pages.hasUnwritten(site)
+        || restingMs.containsKey(site)
+        || log.unfetched.rangesOf(site).isEmpty()) {
       return null;
     }
-    List<BlockRange> ranges = log.unfetched.rangesOf(site);
+    long liveMs = log.liveFromMs(nowMs);
+    SentQuestion question =
+        log.pages.question(site, log.unfetched.reach(site, liveMs) ? liveMs : Time.MIN_TIME);
     // An answer to a question from before a restart must not fit.
     lastId = Math.max(lastId + 1, nowMs << Byte.SIZE);
-    return ranges.isEmpty()
-        ? null
-        : new Fetch(
-            loads,
-            SentQuestion.newBuilder().setId(lastId).setSite(site).addAllRanges(ranges).build());
+    return new Fetch(loads, question.toBuilder().setId(lastId).build());
   }
 
   /** The likeliest come first: those of the other team that works, who are known to be alive. */

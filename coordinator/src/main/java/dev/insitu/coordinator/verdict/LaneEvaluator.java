@@ -119,14 +119,19 @@ public final class LaneEvaluator {
   public void onMoved(boolean hasReconnected) {
     state.due().openDue();
     wakeups.onMoved(hasReconnected);
+    wakeAfterLapse();
+  }
+
+  private void wakeAfterLapse() {
+    if (state.unheardEvents().takeLapse()) {
+      wakeups.sweep(state.context().nowMs());
+    }
   }
 
   public void tick() {
     state.floods().poll(state, environment.memory());
     inProgress.tick();
-    if (state.unheardEvents().takeLapse()) {
-      wakeups.sweep(state.context().nowMs());
-    }
+    wakeAfterLapse();
 
     for (Obligation owed : costly()) {
       if (owed.background != null && deletedRules.mayGiveUp(owed.key, owed.background)) {

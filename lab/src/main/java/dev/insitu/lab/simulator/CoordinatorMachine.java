@@ -7,6 +7,7 @@ import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.casework.Casework;
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.liveness.LivenessTracker;
+import dev.insitu.coordinator.liveness.LogPlacement;
 import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.coordinator.state.InMemoryKeyDisk;
 import dev.insitu.coordinator.work.MemoryBudget;
@@ -47,6 +48,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
 
   private Coordinator coordinator;
   private AlertProposer proposer;
+  private @Nullable LogPlacement placement;
   private boolean inTurn;
   private long costlyTasks;
 
@@ -75,6 +77,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
     coordinator = newCoordinator();
     coordinator.useTestLimits(
         world.pieceLimits, world.audit == null ? key -> {} : world.audit::onEvaluated);
+    placement = world.placesLogLeader ? new LogPlacement(coordinator.liveness()) : null;
     if (!world.hasStandby) {
       coordinator.useNoStandby();
     }
@@ -193,6 +196,11 @@ public final class CoordinatorMachine extends Machine implements Workers {
       processor.poll(this::pollCore);
     }
     liveness.poll(log.isCaughtUp(this), countedMs(), nowMs());
+    if (placement != null) {
+      placement
+          .poll(log.leader() == this, false, countedMs())
+          .ifPresent(successor -> log.handOver(this, world.machine(successor)));
+    }
     clock().followLead(liveness.view().assignment().lead(), countedMs());
     after(processor == null ? POLL_MS : NodeRuntime.POLL_MS, this::poll);
   }

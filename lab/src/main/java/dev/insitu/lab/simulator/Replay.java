@@ -113,6 +113,7 @@ public final class Replay {
             false,
             true,
             settings.seed());
+    world.placesLogLeader = true;
     this.threads = settings.threads();
     this.stream = stream;
     this.settling = script.rules().stream().filter(Rule::settles).toList();

@@ -127,6 +127,9 @@ public final class World {
    */
   boolean wallClocksAreRight;
 
+  /** Whether the alert log's leader moves to the active team, as a real one does. */
+  public boolean placesLogLeader;
+
   /** Is told when a leader's log gets the report of a beat, and when that was due. */
   public @Nullable ObjLongConsumer<String> onReported;
 

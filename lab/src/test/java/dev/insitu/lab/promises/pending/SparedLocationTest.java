@@ -59,7 +59,8 @@ class SparedLocationTest {
     stage.pass(20_000);
 
     assertThat(third).noneMatch(SparedLocationTest::lacksEvents);
-    assertThat(askers).containsExactly(third.get(0).name);
+    // It asks for the live windows' events, and then for any older ones.
+    assertThat(askers).containsExactly(third.get(0).name, third.get(0).name);
   }
 
   @Test
