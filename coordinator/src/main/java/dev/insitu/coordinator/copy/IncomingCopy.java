@@ -22,9 +22,9 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One shard on its way from the active owner. Its keys come range by range, each as of the owner's
- * places in the reports at that moment, while those reports arrive by another path. So a statement
- * is held until its key has come, and is dropped if the key had it already.
+ * One shard on its way from its owner. Its keys come range by range, each as of the owner's places
+ * in the reports at that moment, while those reports arrive by another path. So a statement is held
+ * until its key has come, and is dropped if the key had it already.
  */
 final class IncomingCopy {
   private record Held(

@@ -43,20 +43,22 @@ public final class ShardGiver {
   }
 
   /**
-   * A shard is given by its active owner to the standby team, while no heard site owes it a scan.
+   * A shard is given to the standby team while no heard site owes it a scan.
+   *
+   * @param held the shards that lack nothing which the active team has
    */
-  public void receive(String from, CopyQuestion question, ClusterView view, long nowMs) {
+  public void receive(String from, CopyQuestion question, ClusterView view, long held, long nowMs) {
     int shard = question.getShard();
     CopyPiece.Builder piece =
         CopyPiece.newBuilder()
             .setShard(shard)
             .setCopy(question.getCopy())
             .setNumber(question.getNumber());
-    if (!view.assignment().active()
-        || !view.standby().members().contains(from)
+    long given = view.isStandby() ? held : view.assignment().owned();
+    if (!view.standby().members().contains(from)
         || shard < 0
         || shard >= Shards.COUNT
-        || !Shards.contains(own.dispatcher().owned() & ~own.recovery().unfinished(), shard)
+        || !Shards.contains(given & own.dispatcher().owned() & ~own.recovery().unfinished(), shard)
         || question.getKeyForm() != CopiedPage.FORM
         || question.getSeats() != own.seats()
         || question.getSites() != own.streams().all().size()) {
@@ -65,7 +67,7 @@ public final class ShardGiver {
     }
     own.dispatcher().followCatalog();
     own.dispatcher().dispatch(Shards.only(shard), nowMs);
-    piece.setCatalog(own.dispatcher().catalogVersion());
+    piece.setCatalog(own.dispatcher().catalogVersion()).setPlain(view.isStandby());
     if (question.getNumber() == 0) {
       piece.addAllAllowances(allowances()).setAges(own.gaps().ages());
     }
@@ -75,7 +77,7 @@ public final class ShardGiver {
             piece,
             Math.min(question.getMostBytes(), CopyPace.MOST_BYTES),
             mark(shard, nowMs),
-            given -> answers.add(new Answer(from, given)));
+            made -> answers.add(new Answer(from, made)));
   }
 
   /**

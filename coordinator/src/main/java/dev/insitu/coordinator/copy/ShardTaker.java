@@ -24,10 +24,10 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fills the shards of a standby member from their active owners. A shard is copied if it is not
- * here, or if a site would have to be scanned for it that is not among the {@link Repairs}. Those
- * scans stay due, and are made if the team is promoted first. A shard whose copy is unfinished by
- * then is loaded from the sites.
+ * Fills the shards of a standby member: from the teammate that holds one, or else from its active
+ * owner. A shard is copied if it is not here, or if a site would have to be scanned for it that is
+ * not among the {@link Repairs}. Those scans stay due, and are made if the team is promoted first.
+ * A shard whose copy is unfinished by then is loaded from the sites.
  *
  * <p>A few shards are under way at once, each with one question at a time. The next is asked when
  * the last piece has been stored and there is room, so nothing can pile up.
@@ -65,18 +65,24 @@ public final class ShardTaker implements Sieve {
     }
   }
 
+  private final String node;
   private final Holdings own;
   private final BiConsumer<String, Message> send;
   private final PieceLimits limits;
   private final @Nullable Transfer[] transfers = new Transfer[Shards.COUNT];
   private long transferring;
   private final Repairs repairs = new Repairs();
-  private CopyPace pace = new CopyPace();
+  private CopyPace distantPace = new CopyPace();
+  private final CopyPace nearPace = new CopyPace();
 
-  /** The shards that this coordinator has in the standby team, and their active owners. */
+  /** The shards that this coordinator has in the standby team, and those that a teammate holds. */
   private long wanted;
 
+  private long near;
+
+  // By shard, the owners in the active team and in the standby.
   private List<String> owners = List.of();
+  private List<String> teammates = List.of();
   private long epoch;
   private long epochMs = Time.MIN_TIME;
 
@@ -91,7 +97,9 @@ public final class ShardTaker implements Sieve {
   private long lastId = Long.MIN_VALUE;
   private int lastBegun;
 
-  public ShardTaker(Holdings own, BiConsumer<String, Message> send, PieceLimits limits) {
+  public ShardTaker(
+      String node, Holdings own, BiConsumer<String, Message> send, PieceLimits limits) {
+    this.node = node;
     this.own = own;
     this.send = send;
     this.limits = limits;
@@ -145,18 +153,29 @@ public final class ShardTaker implements Sieve {
     epoch = view.assignment().epoch();
     if (!owners.equals(view.assignment().owners())) {
       owners = view.assignment().owners();
-      pace = new CopyPace();
+      distantPace = new CopyPace();
     }
+    teammates = view.standby().owners();
+    near = Shards.NONE;
+    Shards.forEach(
+        wanted, it -> near |= teammates.get(it).equals(node) ? Shards.NONE : Shards.only(it));
     transfers()
         .filter(
             it ->
-                !Shards.contains(wanted, it.copy.shard)
-                    || !it.owner.equals(owners.get(it.copy.shard)))
+                !Shards.contains(wanted, it.copy.shard) || !it.owner.equals(giverOf(it.copy.shard)))
         .forEach(it -> giveUp(it, nowMs));
     if (view.isStandby()) {
       // Without its lookups, a load that was only begun would gather open keys to no end.
       own.drop(~completed & ~transferring, nowMs);
     }
+  }
+
+  private String giverOf(int shard) {
+    return (Shards.contains(near, shard) ? teammates : owners).get(shard);
+  }
+
+  private CopyPace paceOf(Transfer transfer) {
+    return Shards.contains(near, transfer.copy.shard) ? nearPace : distantPace;
   }
 
   @Override
@@ -189,9 +208,10 @@ public final class ShardTaker implements Sieve {
       return;
     }
     if (transfer.tries == 1) {
-      pace.onAnswer(
-          piece.getStage() == CopyPiece.Stage.KEYS && !IncomingCopy.endsKeys(piece),
-          nowMs - transfer.askedMs);
+      paceOf(transfer)
+          .onAnswer(
+              piece.getStage() == CopyPiece.Stage.KEYS && !IncomingCopy.endsKeys(piece),
+              nowMs - transfer.askedMs);
     }
     transfer.tries = 0;
     transfer.pauseMs = NOT_YET_INTERVAL_MS;
@@ -202,7 +222,7 @@ public final class ShardTaker implements Sieve {
     } else if (piece.getStage() == CopyPiece.Stage.KEYS
         && own.dispatcher().canRead(piece.getCatalog())) {
       transfer.number++;
-      transfer.pauseMs = limits.bytes(pace.bytes()) / MOST_BYTES_PER_MS;
+      transfer.pauseMs = limits.bytes(paceOf(transfer).bytes()) / MOST_BYTES_PER_MS;
       transfer.isStoring = true;
       transfer.copy.take(MarkCursors.fromLink(piece), () -> transfer.isStoring = false, nowMs);
     }
@@ -218,16 +238,18 @@ public final class ShardTaker implements Sieve {
         Math.abs(nowMs - epochMs) < Timeouts.SPARED_MS
             ? Shards.NONE
             : wanted & ~held & ~transferring;
+    // The team is cold for as long as nobody in it has a shard.
+    lacking = (lacking & ~near) == Shards.NONE ? lacking : lacking & ~near;
     long underWay = transfers().filter(it -> !it.copy.hasAllKeys()).count();
     for (; lacking != Shards.NONE && underWay < MOST_UNDER_WAY; underWay++) {
       lastBegun =
           (lastBegun + 1 + Long.numberOfTrailingZeros(Long.rotateRight(lacking, lastBegun + 1)))
               % Shards.COUNT;
       lacking &= ~Shards.only(lastBegun);
-      if (!owners.get(lastBegun).isEmpty()) {
+      if (!giverOf(lastBegun).isEmpty()) {
         lastId = Math.max(lastId + 1, nowMs);
         transfers[lastBegun] =
-            new Transfer(new IncomingCopy(lastBegun, own), owners.get(lastBegun), lastId);
+            new Transfer(new IncomingCopy(lastBegun, own), giverOf(lastBegun), lastId);
         transferring |= Shards.only(lastBegun);
       }
     }
@@ -281,7 +303,7 @@ public final class ShardTaker implements Sieve {
             .setShard(transfer.copy.shard)
             .setCopy(transfer.id)
             .setNumber(transfer.number)
-            .setMostBytes(limits.bytes(pace.bytes()))
+            .setMostBytes(limits.bytes(paceOf(transfer).bytes()))
             .setKeyForm(CopiedPage.FORM)
             .setSeats(own.seats())
             .setSites(own.streams().all().size());

@@ -8,10 +8,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
 
@@ -33,21 +30,22 @@ record ShareDealer(
       owner.receive(site, share.apply(wanted, statements));
       return;
     }
-    Map<String, List<Statement>> shares = new HashMap<>();
-    assignment.members().forEach(member -> shares.put(member, new ArrayList<>()));
+    List<String> members = assignment.members();
+    long[] shardsByMember = members.stream().mapToLong(assignment::shardsOf).toArray();
+    List<List<Statement>> shares = new ArrayList<>();
+    members.forEach(member -> shares.add(new ArrayList<>()));
     for (Statement statement : statements) {
-      if (!(statement instanceof Statement.OfKey ofKey)) {
-        shares.values().forEach(list -> list.add(statement));
-      } else {
-        List<Statement> list = shares.get(assignment.owners().get(Shards.of(ofKey.key())));
-        if (list != null) {
-          list.add(statement);
+      int shard = statement instanceof Statement.OfKey ofKey ? Shards.of(ofKey.key()) : -1;
+      for (int at = 0; at < shardsByMember.length; at++) {
+        if (shard < 0 || Shards.contains(shardsByMember[at], shard)) {
+          shares.get(at).add(statement);
         }
       }
     }
-    for (String member : assignment.members()) {
-      long shards = wanted & assignment.shardsOf(member);
-      Message message = share.apply(shards, Objects.requireNonNull(shares.get(member)));
+    for (int at = 0; at < shardsByMember.length; at++) {
+      String member = members.get(at);
+      long shards = wanted & shardsByMember[at];
+      Message message = share.apply(shards, shares.get(at));
       if (member.equals(node)) {
         owner.receive(site, message);
       } else if (shards != Shards.NONE || message instanceof Message.Reports) {

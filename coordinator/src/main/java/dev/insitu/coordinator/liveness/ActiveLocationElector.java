@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
  * <ul>
  *   <li>by the next in line, when locations with most of the alert log's voters no longer hear the
  *       active one;
- *   <li>by a warm standby, when the active location would have to load a shard, or on request.
+ *   <li>by a warm standby, when the active location would have to load a shard, when a member there
+ *       waits for its share, or on request.
  * </ul>
  */
 final class ActiveLocationElector {
@@ -119,7 +120,9 @@ final class ActiveLocationElector {
   private boolean isPromoted(List<Location> locations) {
     return standby.location() == own
         && isReady(locations)
-        && (!locations.get(active).isWhole() || isHandoverAsked(locations));
+        && (!locations.get(active).isWhole()
+            || isHandoverAsked(locations)
+            || !locations.get(active).isBalanced() && locations.get(own).isBalanced());
   }
 
   /** Whether the standby is warm, and could stay active. */

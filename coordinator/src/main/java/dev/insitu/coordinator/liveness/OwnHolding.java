@@ -13,6 +13,12 @@ final class OwnHolding {
    */
   private static final long MOST_BEHIND_MS = Timeouts.PATIENCE_MS;
 
+  /**
+   * An active owner keeps the shards of a teammate that has come for so long, in the hope of a warm
+   * standby. The two teams then change roles, and nothing is loaded from the sites.
+   */
+  private static final long LONGEST_KEPT_MS = 3 * Timeouts.LONG_OUTAGE_MS;
+
   private record Report(long shards, long readMs) {}
 
   private record Request(long epoch, long atMs) {}
@@ -22,6 +28,11 @@ final class OwnHolding {
   private volatile Request handover = new Request(0, Time.MIN_TIME);
 
   private long held = Shards.NONE;
+
+  /** The shards that it does not say it holds, so that their preferred owners load them. */
+  private long yielded = Shards.NONE;
+
+  private long balancedMs = Time.MIN_TIME;
 
   /**
    * Its shards that the active team has said that it holds. A copy can overtake that word, and the
@@ -51,6 +62,17 @@ final class OwnHolding {
   }
 
   /**
+   * @param share the shards for which this coordinator is preferred in its team
+   * @param expectsStandby whether another team may come to take over
+   */
+  void weighShare(ClusterView view, long share, boolean expectsStandby, long clusterMs) {
+    boolean isActive = view.assignment().active();
+    balancedMs = isActive && (view.work().owned() & ~share) != Shards.NONE ? balancedMs : clusterMs;
+    boolean keeps = expectsStandby && Math.abs(clusterMs - balancedMs) < LONGEST_KEPT_MS;
+    yielded = isActive && !keeps ? ~share : Shards.NONE;
+  }
+
+  /**
    * An active owner goes on holding a shard that it has once held. What it loads later, such as a
    * returning site's claims, the standby lacks too, so a promotion would gain nothing.
    */
@@ -63,7 +85,7 @@ final class OwnHolding {
     long behindMs =
         view.isStandby() && held != Shards.NONE ? Math.max(0, activeReadMs - latest.readMs()) : 0;
     return new Holding(
-        isLeaving ? Shards.NONE : held,
+        isLeaving ? Shards.NONE : held & ~yielded,
         behindMs - behindMs % (Timeouts.ALERT_DEADLINE_MS / 4),
         behindMs <= MOST_BEHIND_MS,
         asked.epoch() == epoch && Math.abs(clusterMs - asked.atMs()) < Timeouts.HANDOVER_MS);

@@ -47,13 +47,23 @@ public record StandbyStatus(
         active,
         teams.get(position).name(),
         Long.bitCount(standby.held()),
-        standby.members().stream().mapToLong(it -> it.holding().behindMs()).max().orElse(0),
+        standby.behindMs(),
         heard.stream()
             .flatMap(List::stream)
-            .filter(member -> !member.fit())
+            .filter(member -> isJoining(member, teams, locations))
             .map(MemberStatus::node)
             .filter(it -> List.of(position, elector.active()).contains(Topology.indexOf(teams, it)))
             .toList());
+  }
+
+  private static boolean isJoining(
+      MemberStatus member, List<Topology.Group> teams, List<Location> locations) {
+    int position = Topology.indexOf(teams, member.node());
+    if (!member.fit() || position < 0) {
+      return true;
+    }
+    Location team = locations.get(position);
+    return (team.shareOf(member.node()) & team.held() & ~member.holding().shards()) != Shards.NONE;
   }
 
   private static State stateOf(Location standby, boolean isReady) {

@@ -102,6 +102,14 @@ public final class HeldParts {
     }
   }
 
+  /** As {@link Outbox#sinceBeat}. */
+  synchronized long sinceBeat(int shard) {
+    return parts.stream()
+        .filter(held -> held.part.shard == shard)
+        .mapToLong(held -> held.part.sinceBeat)
+        .reduce(Long.MAX_VALUE, Math::min);
+  }
+
   /** Hands the outbox all that the log may lack, and whatever comes later. */
   public synchronized void close() {
     log.setListener(block -> {});

@@ -65,7 +65,7 @@ public final class Outbox {
     private final Keying keying;
     final SiteId site;
     final Block block;
-    private final long sinceBeat;
+    final long sinceBeat;
 
     private final int bytes;
 

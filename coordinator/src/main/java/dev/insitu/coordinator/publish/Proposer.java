@@ -21,4 +21,9 @@ public interface Proposer {
   void record(Outbox.Part part);
 
   Outbox outbox();
+
+  /** A replay from this beat would bring all events of the shard that the log may lack. */
+  default long unloggedSinceBeat(int shard) {
+    return outbox().sinceBeat(shard);
+  }
 }

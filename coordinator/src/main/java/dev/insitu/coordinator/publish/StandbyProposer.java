@@ -102,6 +102,14 @@ public final class StandbyProposer implements Proposer {
   }
 
   @Override
+  public long unloggedSinceBeat(int shard) {
+    HeldParts parts = held;
+    // A part that leaves the one is in the other by then.
+    long heldBeat = parts == null ? Long.MAX_VALUE : parts.sinceBeat(shard);
+    return Math.min(heldBeat, outbox().sinceBeat(shard));
+  }
+
+  @Override
   public Outbox outbox() {
     return real.outbox();
   }

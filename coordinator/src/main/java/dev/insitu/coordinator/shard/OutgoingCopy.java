@@ -73,7 +73,7 @@ final class OutgoingCopy {
       return piece.setStage(CopyPiece.Stage.UNKNOWN).build();
     } else if (reached.equals(KeyPlace.END) && !hasUnsentKeys()) {
       // Nobody replays for a standby, so it would never learn of an event that the log lacks.
-      boolean isLogged = environment.proposer().outbox().sinceBeat(shard) > lastBeat;
+      boolean isLogged = environment.proposer().unloggedSinceBeat(shard) > lastBeat;
       return piece.setStage(isLogged ? CopyPiece.Stage.WHOLE : CopyPiece.Stage.NOT_YET).build();
     }
     if (due == 0) {
@@ -81,7 +81,10 @@ final class OutgoingCopy {
     }
     fill(piece, mostBytes, now);
     lastPiece =
-        piece.setStage(CopyPiece.Stage.KEYS).setKeys(PieceCodec.encode(runs, beatMs)).build();
+        piece
+            .setStage(CopyPiece.Stage.KEYS)
+            .setKeys(piece.getPlain() ? PieceCodec.plain(runs) : PieceCodec.encode(runs, beatMs))
+            .build();
     runs.clear();
     return lastPiece;
   }

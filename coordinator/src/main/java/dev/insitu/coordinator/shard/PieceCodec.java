@@ -8,6 +8,7 @@ import dev.insitu.protocol.codec.coding.RangeDecoder;
 import dev.insitu.protocol.codec.coding.RangeEncoder;
 import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.proto.CopiedKeys;
+import dev.insitu.protocol.proto.CopyPiece;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -55,6 +56,17 @@ final class PieceCodec {
     return ByteString.copyFrom(out.toByteArray()).concat(deflate(others));
   }
 
+  /** Within a location, bytes are cheaper than the time to code them. */
+  static ByteString plain(List<CopiedKeys> runs) {
+    ByteString.Output out = ByteString.newOutput();
+    write(runs, out);
+    return out.toByteString();
+  }
+
+  static List<CopiedKeys> keysOf(CopyPiece piece) {
+    return piece.getPlain() ? read(piece.getKeys().newInput()) : decode(piece.getKeys());
+  }
+
   static List<CopiedKeys> decode(ByteString bytes) {
     List<CopiedKeys> runs = new ArrayList<>();
     if (!bytes.isEmpty()) {
@@ -82,29 +94,34 @@ final class PieceCodec {
     ByteString.Output bytes = ByteString.newOutput();
     if (!runs.isEmpty()) {
       Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-      try (OutputStream out = new DeflaterOutputStream(bytes, deflater)) {
-        for (CopiedKeys run : runs) {
-          run.writeDelimitedTo(out);
-        }
-      } catch (IOException impossible) {
-        throw new UncheckedIOException(impossible);
-      } finally {
-        deflater.end();
-      }
+      write(runs, new DeflaterOutputStream(bytes, deflater));
+      deflater.end();
     }
     return bytes.toByteString();
   }
 
   private static List<CopiedKeys> inflate(ByteString bytes) {
-    List<CopiedKeys> runs = new ArrayList<>();
-    if (!bytes.isEmpty()) {
-      try (InputStream in = new InflaterInputStream(bytes.newInput())) {
-        for (CopiedKeys run; (run = CopiedKeys.parseDelimitedFrom(in)) != null; ) {
-          runs.add(run);
-        }
-      } catch (IOException damaged) {
-        throw new UncheckedIOException(damaged);
+    return bytes.isEmpty() ? List.of() : read(new InflaterInputStream(bytes.newInput()));
+  }
+
+  private static void write(List<CopiedKeys> runs, OutputStream sink) {
+    try (OutputStream out = sink) {
+      for (CopiedKeys run : runs) {
+        run.writeDelimitedTo(out);
       }
+    } catch (IOException impossible) {
+      throw new UncheckedIOException(impossible);
+    }
+  }
+
+  private static List<CopiedKeys> read(InputStream source) {
+    List<CopiedKeys> runs = new ArrayList<>();
+    try (InputStream in = source) {
+      for (CopiedKeys run; (run = CopiedKeys.parseDelimitedFrom(in)) != null; ) {
+        runs.add(run);
+      }
+    } catch (IOException damaged) {
+      throw new UncheckedIOException(damaged);
     }
     return runs;
   }
