@@ -83,6 +83,7 @@ public final class ShardTaker implements Sieve {
   // By shard, the owners in the active team and in the standby.
   private List<String> owners = List.of();
   private List<String> teammates = List.of();
+  private boolean isActive;
   private long epoch;
   private long epochMs = Time.MIN_TIME;
 
@@ -128,7 +129,7 @@ public final class ShardTaker implements Sieve {
     for (int position = 0; position < excused.length; position++) {
       SiteStream stream = own.streams().all().get(position);
       long lacking = stream.unfinished();
-      excused[position] = wanted == Shards.NONE ? lacking : excused[position] & lacking;
+      excused[position] = isActive ? lacking : excused[position] & lacking;
       if (!repairs.contains(stream)) {
         unfinished |= stream.heard ? lacking : lacking & ~excused[position];
       }
@@ -149,6 +150,7 @@ public final class ShardTaker implements Sieve {
   /** Call it when the view has changed, before any shard is assigned by it. */
   public void follow(ClusterView view, long nowMs) {
     wanted = view.standby().owned();
+    isActive = view.assignment().active();
     epochMs = epoch == view.assignment().epoch() ? epochMs : nowMs;
     epoch = view.assignment().epoch();
     if (!owners.equals(view.assignment().owners())) {
@@ -164,7 +166,7 @@ public final class ShardTaker implements Sieve {
             it ->
                 !Shards.contains(wanted, it.copy.shard) || !it.owner.equals(giverOf(it.copy.shard)))
         .forEach(it -> giveUp(it, nowMs));
-    if (view.isStandby()) {
+    if (!isActive) {
       // Without its lookups, a load that was only begun would gather open keys to no end.
       own.drop(~completed & ~transferring, nowMs);
     }

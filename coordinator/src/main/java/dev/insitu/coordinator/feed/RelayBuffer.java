@@ -3,6 +3,7 @@ package dev.insitu.coordinator.feed;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Message.Reports;
 import dev.insitu.protocol.message.Message.Restatements;
+import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.message.Message.Stretch;
 import dev.insitu.protocol.message.Message.Subscribe;
 import java.util.ArrayDeque;
@@ -16,13 +17,8 @@ final class RelayBuffer {
 
   private static final long SPELLED_MS = 5_000;
 
-  /**
-   * @param position that of the log's blocks when it was read
-   */
-  record Kept(Stretch stretch, long bytes, long readMs, long position) {}
-
-  private final Deque<Kept> sent = new ArrayDeque<>();
-  private final Deque<Kept> unsent = new ArrayDeque<>();
+  private final Deque<KeptStretch> sent = new ArrayDeque<>();
+  private final Deque<KeptStretch> unsent = new ArrayDeque<>();
   private long next = Subscribe.LATEST;
   private long bytes;
   private long hurriedMs = Time.MIN_TIME;
@@ -35,13 +31,20 @@ final class RelayBuffer {
   }
 
   /** The oldest first. */
-  Iterable<Kept> unsent() {
+  Iterable<KeptStretch> unsent() {
     return unsent;
   }
 
   /** The next to relay, if there is any. */
-  @Nullable Kept peek() {
+  @Nullable KeptStretch peek() {
+    if (hasUnsent()) {
+      unsent.addFirst(unsent.remove().unpacked());
+    }
     return unsent.peek();
+  }
+
+  boolean hasUnsent() {
+    return !unsent.isEmpty();
   }
 
   /** Not while the standby mends a hole: it waits for that, and its log may lack the pushes. */
@@ -49,7 +52,8 @@ final class RelayBuffer {
     return Math.abs(nowMs - hurriedMs) >= SPELLED_MS;
   }
 
-  void add(Stretch read, long heapBytes, long position, long nowMs) {
+  void add(KeptStretch kept) {
+    Stretch read = kept.stretch();
     Stretch stretch = read;
     if (read instanceof Reports reports) {
       // A site's own greeting only tells of a new path, unless it has skipped reports.
@@ -57,15 +61,33 @@ final class RelayBuffer {
       next = reports.next();
     }
     if (read instanceof Restatements it && it.page().last()) {
-      hurriedMs = nowMs;
+      hurriedMs = kept.readMs();
     }
-    unsent.add(new Kept(stretch, heapBytes, nowMs, position));
-    bytes += heapBytes;
+    unsent.add(kept.with(stretch));
+    bytes += kept.bytes();
+  }
+
+  /** In the standby team. After a hole or a rewind, it begins anew. */
+  void addFed(KeptStretch kept) {
+    if (kept.stretch() instanceof Reports reports && reports.first() != next) {
+      trim(Time.MAX_TIME, 0);
+      next = reports.first();
+    }
+    if (!(kept.stretch() instanceof Restatements it)
+        || (it.next() == next && it.page().equals(Scan.Page.NONE))) {
+      add(kept);
+      skipUnsent();
+    }
+  }
+
+  private void addSent(KeptStretch kept) {
+    sent.add(kept.packed());
+    bytes += sent.getLast().bytes() - kept.bytes();
   }
 
   Stretch takeUnsent() {
-    Kept kept = unsent.remove();
-    sent.add(kept);
+    KeptStretch kept = unsent.remove().unpacked();
+    addSent(kept);
     if (owesGreeting && kept.stretch() instanceof Reports reports) {
       owesGreeting = false;
       return reports.withGreeting(true);
@@ -75,7 +97,7 @@ final class RelayBuffer {
 
   /** Counts all as relayed, since there is nobody to get it. */
   void skipUnsent() {
-    sent.addAll(unsent);
+    unsent.forEach(this::addSent);
     unsent.clear();
   }
 
@@ -92,7 +114,7 @@ final class RelayBuffer {
     }
   }
 
-  private static boolean keepsFrom(Deque<Kept> some, long wanted) {
+  private static boolean keepsFrom(Deque<KeptStretch> some, long wanted) {
     return some.stream().anyMatch(it -> it.stretch() instanceof Reports r && r.first() <= wanted);
   }
 
@@ -102,7 +124,7 @@ final class RelayBuffer {
 
   /** Drops the oldest, relayed or not, until the rest is recent and small enough. */
   void trim(long oldestMs, long mostBytes) {
-    for (Deque<Kept> some = sent.isEmpty() ? unsent : sent;
+    for (Deque<KeptStretch> some = sent.isEmpty() ? unsent : sent;
         !some.isEmpty() && (some.element().readMs() < oldestMs || bytes > mostBytes);
         some = sent.isEmpty() ? unsent : sent) {
       bytes -= some.remove().bytes();

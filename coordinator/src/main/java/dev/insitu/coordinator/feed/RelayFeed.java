@@ -29,18 +29,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Each active gateway relays what it has read to the standby team's gateways, once a beat, and as
- * fast as their links take it. It keeps the last half minute, to fill holes from.
+ * fast as their links take it. It keeps the last half minute, to fill holes from. So do the
+ * standby's gateways, since a member of the team that they replace may have read less than they
+ * were fed.
  *
  * <p>The pushed events reach the standby in the log's blocks anyway. So reports with many of them
  * go as soon as those are committed, and only name them ({@link PushNames}). None waits past the
  * next beat's relay.
  */
 public final class RelayFeed implements StandbyFeed {
-  private static final long KEPT_MS = 30_000;
-
-  /** What a kept message takes without its statements. */
-  private static final int MESSAGE_BYTES = 128;
-
   /** A message has about so many statements, and no site adds more before the others have. */
   private static final int STATEMENTS_PER_MESSAGE = 512;
 
@@ -80,6 +77,10 @@ public final class RelayFeed implements StandbyFeed {
   /** By gateway, the seat with which its next burst begins. */
   private final Map<String, Integer> firstSeats = new HashMap<>();
 
+  /** At least what the buffers take. */
+  private long keptBytes;
+
+  private boolean standsBy;
   private long beat;
   private boolean isDue;
 
@@ -137,16 +138,37 @@ public final class RelayFeed implements StandbyFeed {
   @Override
   public void publish(SiteId site, Message.Stretch stretch, long nowMs) {
     if (mostBytes > 0) {
-      buffers
-          .computeIfAbsent(site, unused -> new RelayBuffer())
-          .add(
-              stretch,
-              MESSAGE_BYTES + heapBytes.applyAsLong(stretch.statements()),
-              blocks.position(),
-              nowMs);
+      KeptStretch kept = keep(stretch, nowMs);
+      // Packing takes a tenth of the time that the link will, so a backlog hardly adds work.
+      kept = keptBytes + kept.bytes() > mostBytes / 2 ? kept.packed() : kept;
+      keptBytes += kept.bytes();
+      bufferOf(site).add(kept);
       // The standby waits for a page before it asks for the next.
       isDue |= stretch instanceof Message.Restatements it && it.page().last();
     }
+  }
+
+  private KeptStretch keep(Message.Stretch stretch, long nowMs) {
+    return KeptStretch.of(
+        stretch, heapBytes.applyAsLong(stretch.statements()), blocks.position(), nowMs);
+  }
+
+  private RelayBuffer bufferOf(SiteId site) {
+    return buffers.computeIfAbsent(site, unused -> new RelayBuffer());
+  }
+
+  private void read(long nowMs) {
+    blocks.poll(nowMs);
+    reader.poll(
+        sites,
+        lanes,
+        (site, stretch) -> {
+          if (standsBy) {
+            bufferOf(site).addFed(keep(stretch, nowMs));
+          }
+          outlet.take(site, stretch);
+        },
+        nowMs);
   }
 
   @Override
@@ -162,8 +184,7 @@ public final class RelayFeed implements StandbyFeed {
   public boolean receive(Message message, long nowMs) {
     if (message instanceof Message.Fed fed) {
       reader.add(fed, nowMs);
-      blocks.poll(nowMs);
-      reader.poll(sites, lanes, outlet, nowMs);
+      read(nowMs);
       return true;
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasFeedRewind()) {
       Map<Integer, Long> nextBySeat = envelope.body().getFeedRewind().getNextBySeatMap();
@@ -182,10 +203,10 @@ public final class RelayFeed implements StandbyFeed {
 
   @Override
   public void poll(ClusterView view, boolean isBusy, long nowMs) {
-    blocks.poll(nowMs);
-    reader.poll(sites, lanes, outlet, nowMs);
+    standsBy = view.isStandby();
+    read(nowMs);
     askForRewinds(view);
-    if (!view.assignment().active()) {
+    if (!view.work().active()) {
       buffers.clear();
     }
     // A beat's reports and their answers are in when two thirds of it are over.
@@ -209,7 +230,7 @@ public final class RelayFeed implements StandbyFeed {
     long pushes = 0;
     long bytes = 0;
     for (RelayBuffer buffer : buffers.values()) {
-      for (RelayBuffer.Kept kept : buffer.unsent()) {
+      for (KeptStretch kept : buffer.unsent()) {
         bytes += kept.bytes();
         pushes += pushes < manyPushes ? PushNames.countPushes(kept.stretch()) : 0;
       }
@@ -254,9 +275,9 @@ public final class RelayFeed implements StandbyFeed {
     buffers.forEach(
         (site, buffer) -> {
           String gateway = view.standby().gatewayOf(positionOf(site));
-          if (gateway.isEmpty()) {
+          if (gateway.isEmpty() || standsBy) {
             buffer.skipUnsent();
-          } else if (buffer.peek() != null && !postponed.contains(site.name())) {
+          } else if (buffer.hasUnsent() && !postponed.contains(site.name())) {
             byGateway
                 .computeIfAbsent(gateway, it -> new ArrayList<>())
                 .add(Map.entry(site, buffer));
@@ -289,7 +310,7 @@ public final class RelayFeed implements StandbyFeed {
       }
       while (parcel.size < STATEMENTS_PER_MESSAGE
           && parcel.takeNext(site.getKey(), site.getValue(), nowMs)) {
-        isDue |= parcel.size >= STATEMENTS_PER_MESSAGE && site.getValue().peek() != null;
+        isDue |= parcel.size >= STATEMENTS_PER_MESSAGE && site.getValue().hasUnsent();
       }
       if (parcel.size >= STATEMENTS_PER_MESSAGE) {
         parcel.send();
@@ -314,7 +335,7 @@ public final class RelayFeed implements StandbyFeed {
 
     /** Returns false if the site has no more, or its next reports wait for the log. */
     boolean takeNext(SiteId site, RelayBuffer buffer, long nowMs) {
-      RelayBuffer.Kept next = buffer.peek();
+      KeptStretch next = buffer.peek();
       if (next == null) {
         return false;
       }
@@ -359,6 +380,7 @@ public final class RelayFeed implements StandbyFeed {
         buffer.trim(nowMs - KEPT_MS, allowedBytes);
       }
       allowedBytes = allowedBytes * 3 / 4;
-    } while (buffers.values().stream().mapToLong(RelayBuffer::bytes).sum() > mostBytes);
+      keptBytes = buffers.values().stream().mapToLong(RelayBuffer::bytes).sum();
+    } while (keptBytes > mostBytes);
   }
 }

@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * {@linkplain Message.Reports#greeting greeting} says that those before it can't be had.
  */
 public interface StandbyFeed {
+  /** It can bring reports again for so long, if it has the room. */
+  long KEPT_MS = 30_000;
+
   /** Takes what comes out of the feed at a site's gateway in the standby team. */
   interface Outlet {
     void take(SiteId site, Message.Stretch stretch);

@@ -157,9 +157,10 @@ final class ActiveLocationElector {
   }
 
   /**
-   * The standby stays unless it dies, another is sounder, or it makes no headway. A new one is the
-   * team that holds most, which after a promotion is the demoted one. While the active team loads
-   * or catches up, one that holds nothing could copy nothing, and feeding it would only slow that.
+   * The standby stays unless it dies, another is sounder or is warm before it, or it makes no
+   * headway. A new one is the team that holds most, which after a promotion is the demoted one.
+   * While the active team loads or catches up, one that holds nothing could copy nothing, and
+   * feeding it would only slow that.
    */
   private void chooseStandby(List<Location> locations, long clusterMs) {
     int present = standby.location();
@@ -171,7 +172,8 @@ final class ActiveLocationElector {
     int chosen =
         best(
                 locations,
-                Comparator.comparing((Location it) -> (it.position() == present) == stays)
+                Comparator.comparing(Location::isWarm)
+                    .thenComparing(it -> (it.position() == present) == stays)
                     .thenComparingInt(it -> Long.bitCount(it.held())))
             .filter(it -> it.held() != Shards.NONE || givesCopies)
             .map(Location::position)

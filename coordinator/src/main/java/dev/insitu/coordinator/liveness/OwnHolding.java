@@ -76,16 +76,24 @@ final class OwnHolding {
    * An active owner goes on holding a shard that it has once held. What it loads later, such as a
    * returning site's claims, the standby lacks too, so a promotion would gain nothing.
    */
-  Holding status(ClusterView view, long epoch, long clusterMs) {
+  Holding status(ClusterView view, int location, long epoch, long clusterMs) {
+    // One without a role tells what it has kept, so that its team is named the standby again.
+    boolean rests =
+        !view.work().active()
+            && view.assignment().isServing()
+            && view.assignment().activeLocation() != location;
     Report latest = report;
     Request asked = handover;
     held =
         view.work().owned()
             & (view.isStandby() ? latest.shards() & vouched : latest.shards() | held);
+    long told = rests ? latest.shards() : held & ~yielded;
     long behindMs =
-        view.isStandby() && held != Shards.NONE ? Math.max(0, activeReadMs - latest.readMs()) : 0;
+        !view.assignment().active() && told != Shards.NONE
+            ? Math.max(0, activeReadMs - latest.readMs())
+            : 0;
     return new Holding(
-        isLeaving ? Shards.NONE : held & ~yielded,
+        isLeaving ? Shards.NONE : told,
         behindMs - behindMs % (Timeouts.ALERT_DEADLINE_MS / 4),
         behindMs <= MOST_BEHIND_MS,
         asked.epoch() == epoch && Math.abs(clusterMs - asked.atMs()) < Timeouts.HANDOVER_MS);

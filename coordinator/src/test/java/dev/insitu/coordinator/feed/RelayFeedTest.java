@@ -121,7 +121,7 @@ class RelayFeedTest implements Network {
   void aFloodThatOutgrowsTheBufferCostsNoOtherSiteItsReports() {
     isCongested = true;
     for (int beat = 0; beat < 10; beat++) {
-      publish(BUSY, 300);
+      publish(BUSY, 5_000);
       runBeats(1);
     }
     isCongested = false;
@@ -129,6 +129,20 @@ class RelayFeedTest implements Network {
 
     assertThat(firsts(QUIET)).hasSize(10);
     assertThat(firsts(BUSY)).hasSizeBetween(1, 3).endsWith(9L);
+  }
+
+  @Test
+  void aBacklogThatWouldNotFitAsObjectsComesWhole() {
+    isCongested = true;
+    for (int beat = 0; beat < 20; beat++) {
+      publish(BUSY, 300);
+      passBeat();
+    }
+    isCongested = false;
+    passBeat();
+
+    assertThat(fed.get(BUSY))
+        .isEqualTo(LongStream.range(0, 20).mapToObj(number -> reports(number, 300)).toList());
   }
 
   /** A link counts a message from when it is given, and codes it on another thread. */

@@ -26,6 +26,8 @@ import dev.insitu.protocol.message.Statement;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -40,7 +42,11 @@ class StandbyCopyTest {
 
   private Stage stage;
   private long restatements;
+  private long snapshots;
   private final Map<String, Long> copiedShards = new TreeMap<>();
+
+  /** The locations from which pieces of copies have come. */
+  private final Set<String> givers = new TreeSet<>();
 
   private void begin(String rules, int teamSize, Consumer<World> settings) {
     stage = new Stage(rules, teamSize, settings);
@@ -49,8 +55,11 @@ class StandbyCopyTest {
           if (message instanceof Message.Restatements it
               && !it.page().equals(Message.Scan.Page.NONE)) {
             restatements++;
+          } else if (message instanceof Message.Scan it && it.scope().isOfSnapshot()) {
+            snapshots++;
           } else if (message instanceof Message.Envelope it
               && !it.body().getCopyPiece().getKeys().isEmpty()) {
+            givers.add(stage.world.machine(from).location);
             copiedShards.merge(
                 to.name, Shards.only(it.body().getCopyPiece().getShard()), (a, b) -> a | b);
           }
@@ -183,6 +192,124 @@ class StandbyCopyTest {
 
     assertThat(member.coordinator().heldShards()).isEqualTo(lost);
     assertThat(copiedShards.values().stream().reduce(0L, (a, b) -> a | b)).isEqualTo(lost);
+  }
+
+  /** Kills a member of the standby, and starts it again once its teammates have its shards. */
+  private CoordinatorMachine rejoin(int position) {
+    begin(
+        Stage.RULES,
+        3,
+        world -> world.pieceLimits = new PieceLimits(1 << 20, 128, Long.MAX_VALUE, Long.MAX_VALUE));
+    call("s0", phones(0, 1_000), 0.9);
+    stage.pass(3_000);
+    CoordinatorMachine member = standby().get(position);
+    member.kill();
+    awaitWarm();
+    givers.clear();
+    restatements = 0;
+    snapshots = 0;
+    member.start();
+    return member;
+  }
+
+  private boolean isWarm() {
+    return stage.active().coordinator().liveness().standby().isWarm();
+  }
+
+  @Test
+  void aMemberThatRejoinsTheStandbyCopiesFromItsTeammatesAndMakesNothingCold() {
+    CoordinatorMachine member = rejoin(1);
+    for (int step = 0; step < 600; step++) {
+      call(SITES.get(step % 3), phones(1_000 + step, 1), 0.9);
+      stage.pass(25);
+      assertThat(isWarm()).isTrue();
+    }
+
+    assertThat(standby()).allMatch(it -> Long.bitCount(it.coordinator().heldShards()) / 3 == 7);
+    assertThat(givers).containsExactly(member.location);
+    active().forEach(Machine::kill);
+    call("s1", phones(0, 1_600), 0.9);
+    stage.pass(2_000);
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 1_600));
+    assertThat(restatements).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 0", "0, 7", "2, 1", "2, 7"})
+  void aStandbyIsPromotedWarmWhileAMemberRejoins(int position, int takenShards) {
+    CoordinatorMachine member = rejoin(position);
+    while (!standby().contains(member)
+        || Long.bitCount(member.coordinator().heldShards()) < takenShards) {
+      stage.pass(10);
+    }
+    active().forEach(Machine::kill);
+    call("s1", phones(0, 1_000), 0.9);
+    stage.pass(2_000);
+
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 1_000));
+    assertThat(Long.bitCount(member.coordinator().ownedShards())).isLessThan(21);
+    assertThat(snapshots).isZero();
+  }
+
+  @Test
+  void aMemberThatRejoinsTheActiveTeamGetsItsShareThoughNoTeamIsEverCold() {
+    CoordinatorMachine member = rejoin(0);
+    member.kill();
+    stage.active().coordinator().liveness().askHandover(epoch(), stage.active().nowMs());
+    stage.pass(5_000);
+    assertThat(stage.active().location).isEqualTo(member.location);
+    awaitWarm();
+    givers.clear();
+
+    member.start();
+    stage.pass(15_000);
+
+    assertThat(Long.bitCount(member.coordinator().heldShards())).isEqualTo(22);
+    assertThat(givers).containsExactly(member.location);
+    assertThat(restatements).isZero();
+  }
+
+  private long epoch() {
+    return stage.active().coordinator().liveness().view().assignment().epoch();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "3, false, 1000",
+    "3, false, 15000",
+    "3, true, 1000",
+    "3, true, 1200",
+    "3, true, 15000",
+    "1, false, 1000",
+    "1, true, 1000"
+  })
+  void aPausedMemberCatchesUpFromTheFeed(int teamSize, boolean isActive, int pauseMs) {
+    begin(Stage.RULES, teamSize, world -> {});
+    call("s0", phones(0, 1_000), 0.9);
+    stage.pass(3_000 + pauseMs);
+    CoordinatorMachine member = (isActive ? active() : standby()).get(0);
+    long held = member.coordinator().heldShards();
+    copiedShards.clear();
+    restatements = 0;
+
+    member.pause();
+    for (int step = 0; step < pauseMs / 100; step++) {
+      call(SITES.get(step % 3), phones(1_000 + step, 1), 0.9);
+      stage.pass(100);
+    }
+    member.resume();
+    stage.pass(3_000);
+
+    assertThat(isWarm()).isTrue();
+    assertThat(standby()).contains(member);
+    assertThat(member.coordinator().heldShards()).isEqualTo(held);
+    assertThat(copiedShards).doesNotContainKey(member.name);
+    active().forEach(Machine::kill);
+    List<String> all = phones(0, 1_000 + pauseMs / 100);
+    call("s1", all, 0.9);
+    stage.pass(2_000);
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(all);
+    assertThat(restatements).isZero();
   }
 
   @Test
