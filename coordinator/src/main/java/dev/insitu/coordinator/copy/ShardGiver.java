@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.insitu.coordinator.dispatch.SiteStream;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.state.CopiedPage;
+import dev.insitu.coordinator.work.Workers;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.Plain;
@@ -29,6 +30,7 @@ public final class ShardGiver {
   private record Answer(String to, CopyPiece piece) {}
 
   private final Holdings own;
+  private final Workers workers;
   private final BiConsumer<String, Message> send;
   private final Predicate<String> isCongested;
   private final Queue<Answer> answers = new ConcurrentLinkedQueue<>();
@@ -36,9 +38,14 @@ public final class ShardGiver {
   /** By shard, the last piece that has yet to get room on its link. */
   private final Map<Integer, Answer> unsent = new LinkedHashMap<>();
 
-  public ShardGiver(Holdings own, BiConsumer<String, Message> send, Predicate<String> isCongested) {
+  public ShardGiver(
+      Holdings own,
+      Workers workers,
+      BiConsumer<String, Message> send,
+      Predicate<String> isCongested) {
     this.isCongested = isCongested;
     this.own = own;
+    this.workers = workers;
     this.send = send;
   }
 
@@ -67,7 +74,7 @@ public final class ShardGiver {
     }
     own.dispatcher().followCatalog();
     own.dispatcher().dispatch(Shards.only(shard), nowMs);
-    piece.setCatalog(own.dispatcher().catalogVersion()).setPlain(view.isStandby());
+    piece.setCatalog(own.dispatcher().catalogVersion());
     if (question.getNumber() == 0) {
       piece.addAllAllowances(allowances()).setAges(own.gaps().ages());
     }
@@ -77,7 +84,17 @@ public final class ShardGiver {
             piece,
             Math.min(question.getMostBytes(), CopyPace.MOST_BYTES),
             mark(shard, nowMs),
-            made -> answers.add(new Answer(from, made)));
+            made -> handOn(from, made, !view.isStandby()));
+  }
+
+  /** Coding takes most of a copy's time, and no verdict is to wait for it. */
+  private void handOn(String to, CopyPiece piece, boolean isDistant) {
+    if (isDistant && piece.getRunsCount() > 0) {
+      workers.executeDeferred(
+          () -> answers.add(new Answer(to, PieceCodec.encode(piece, own.topology().beatMs()))));
+    } else {
+      answers.add(new Answer(to, piece));
+    }
   }
 
   /**

@@ -6,6 +6,7 @@ import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.state.CopiedPage;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.work.PieceLimits;
+import dev.insitu.coordinator.work.Workers;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Timeouts;
@@ -33,8 +34,6 @@ import org.jspecify.annotations.Nullable;
  * the last piece has been stored and there is room, so nothing can pile up.
  */
 public final class ShardTaker implements Sieve {
-  private static final int MOST_UNDER_WAY = 6;
-
   /** For each shard. It bounds the share of an owner's time that a copy takes on a fast line. */
   private static final long MOST_BYTES_PER_MS = 2_500;
 
@@ -55,6 +54,9 @@ public final class ShardTaker implements Sieve {
 
     volatile boolean isStoring;
 
+    /** The piece that has come, once it has been decoded. */
+    volatile @Nullable CopyPiece decoded;
+
     /** When the owner said that it has sent all. */
     long wholeMs = Time.MAX_TIME;
 
@@ -67,6 +69,7 @@ public final class ShardTaker implements Sieve {
 
   private final String node;
   private final Holdings own;
+  private final Workers workers;
   private final BiConsumer<String, Message> send;
   private final PieceLimits limits;
   private final @Nullable Transfer[] transfers = new Transfer[Shards.COUNT];
@@ -99,9 +102,14 @@ public final class ShardTaker implements Sieve {
   private int lastBegun;
 
   public ShardTaker(
-      String node, Holdings own, BiConsumer<String, Message> send, PieceLimits limits) {
+      String node,
+      Holdings own,
+      Workers workers,
+      BiConsumer<String, Message> send,
+      PieceLimits limits) {
     this.node = node;
     this.own = own;
+    this.workers = workers;
     this.send = send;
     this.limits = limits;
     this.excused = new long[own.streams().all().size()];
@@ -226,11 +234,21 @@ public final class ShardTaker implements Sieve {
       transfer.number++;
       transfer.pauseMs = limits.bytes(paceOf(transfer).bytes()) / MOST_BYTES_PER_MS;
       transfer.isStoring = true;
-      transfer.copy.take(MarkCursors.fromLink(piece), () -> transfer.isStoring = false, nowMs);
+      if (piece.getKeys().isEmpty()) {
+        store(transfer, piece, nowMs);
+      } else {
+        workers.executeDeferred(() -> transfer.decoded = PieceCodec.decode(piece));
+      }
     }
   }
 
+  private static void store(Transfer transfer, CopyPiece piece, long nowMs) {
+    transfer.decoded = null;
+    transfer.copy.take(MarkCursors.fromLink(piece), () -> transfer.isStoring = false, nowMs);
+  }
+
   public void poll(long nowMs) {
+    transfers().forEach(it -> storeDecoded(it, nowMs));
     long unfinished = own.recovery().unfinished();
     transfers().forEach(it -> advance(it, unfinished, nowMs));
     repairs.update(own.streams(), wanted != Shards.NONE, nowMs);
@@ -243,7 +261,8 @@ public final class ShardTaker implements Sieve {
     // The team is cold for as long as nobody in it has a shard.
     lacking = (lacking & ~near) == Shards.NONE ? lacking : lacking & ~near;
     long underWay = transfers().filter(it -> !it.copy.hasAllKeys()).count();
-    for (; lacking != Shards.NONE && underWay < MOST_UNDER_WAY; underWay++) {
+    int most = ((lacking & near) == Shards.NONE ? distantPace : nearPace).shards();
+    for (; lacking != Shards.NONE && underWay < most; underWay++) {
       lastBegun =
           (lastBegun + 1 + Long.numberOfTrailingZeros(Long.rotateRight(lacking, lastBegun + 1)))
               % Shards.COUNT;
@@ -269,19 +288,28 @@ public final class ShardTaker implements Sieve {
         });
   }
 
+  private void storeDecoded(Transfer transfer, long nowMs) {
+    CopyPiece piece = transfer.decoded;
+    if (piece != null && own.dispatcher().canRead(piece.getCatalog())) {
+      store(transfer, piece, nowMs);
+    } else if (piece != null) {
+      giveUp(transfer, nowMs);
+    }
+  }
+
   private void advance(Transfer transfer, long unfinished, long nowMs) {
     IncomingCopy copy = transfer.copy;
     boolean isDue =
         Math.abs(nowMs - transfer.askedMs) >= (transfer.tries > 0 ? REPEAT_MS : transfer.pauseMs);
     if (copy.isBroken()
         // A copy that gets no further holds ever more statements.
-        || !own.dispatcher().quota().mayWait(MOST_UNDER_WAY * copy.heldBytes())
+        || !own.dispatcher().quota().mayWait(paceOf(transfer).shards() * copy.heldBytes())
         || (copy.hasBegun() && Shards.contains(unfinished, copy.shard))) {
       if (isDue) {
         giveUp(transfer, nowMs);
       }
     } else if (transfer.wholeMs == Time.MAX_TIME) {
-      if (isDue && !copy.hasBegun() && transfer.tries == 0 && transfer.pauseMs > 0) {
+      if (isDue && transfer.number == 0 && transfer.tries == 0 && transfer.pauseMs > 0) {
         // It was refused, and another shard has its turn.
         giveUp(transfer, nowMs);
       } else if (isDue && !transfer.isStoring && own.dispatcher().quota().hasRoomForCopy()) {

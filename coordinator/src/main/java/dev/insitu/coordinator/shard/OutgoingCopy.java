@@ -6,15 +6,12 @@ import dev.insitu.coordinator.state.CopiedPage;
 import dev.insitu.coordinator.state.KeyPlace;
 import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.proto.CopiedEnds;
 import dev.insitu.protocol.proto.CopiedKeys;
 import dev.insitu.protocol.proto.CopyMark;
 import dev.insitu.protocol.proto.CopyPiece;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -48,11 +45,6 @@ final class OutgoingCopy {
 
   private @Nullable CopyPiece lastPiece;
 
-  /** The keys of the piece that is being filled. */
-  private final List<CopiedKeys> runs = new ArrayList<>();
-
-  private int beatMs = Topology.DEFAULT_BEAT_MS;
-
   OutgoingCopy(long id, int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
     this.id = id;
     this.shard = shard;
@@ -80,12 +72,7 @@ final class OutgoingCopy {
       piece.addMarks(markAt(now));
     }
     fill(piece, mostBytes, now);
-    lastPiece =
-        piece
-            .setStage(CopyPiece.Stage.KEYS)
-            .setKeys(piece.getPlain() ? PieceCodec.plain(runs) : PieceCodec.encode(runs, beatMs))
-            .build();
-    runs.clear();
+    lastPiece = piece.setStage(CopyPiece.Stage.KEYS).build();
     return lastPiece;
   }
 
@@ -115,7 +102,7 @@ final class OutgoingCopy {
   private int drain(CopyPiece.Builder piece, int room) {
     while (room > 0 && hasUnsentKeys()) {
       CopiedKeys run = page != null && page.hasNext() ? page.next() : undecided.remove();
-      runs.add(run);
+      piece.addRuns(run);
       room -= run.getSerializedSize();
     }
     if (mark != null && !hasUnsentKeys()) {
@@ -138,7 +125,6 @@ final class OutgoingCopy {
     }
     CopiedPage read = new CopiedPage(lane.store(), reached, environment.limits().bytes(RUN_BYTES));
     page = read;
-    beatMs = lane.context().beatMs();
     reached = read.until();
     Iterator<CopiedEnds> ends =
         Stream.concat(

@@ -80,7 +80,7 @@ final class ShardCopies {
                 it.getSinceBeat()));
       }
     }
-    for (CopiedKeys run : PieceCodec.keysOf(piece)) {
+    for (CopiedKeys run : piece.getRunsList()) {
       LaneState lane = lanes.get(run.getLane());
       if (lane != null) {
         CopiedPage.addTo(

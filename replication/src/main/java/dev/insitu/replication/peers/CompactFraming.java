@@ -15,12 +15,19 @@ import io.netty.channel.ChannelPromise;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * For members in different locations. Frames are compressed, and carried as the messages of a link
  * are: reliably and in order, but the routine ones as datagrams.
+ *
+ * <p>Each member's frames are coded on a thread of their own. A voter that catches up keeps that
+ * busy, and on a shared one every commit would wait behind its entries.
  */
 final class CompactFraming extends ChannelDuplexHandler implements Framing {
   private record Outgoing(Frame frame, boolean routine) {}
@@ -29,14 +36,22 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
   private final IntFunction<FrameCodec> codecs;
   private final Datagrams datagrams;
   private final LinkCounters counters;
+  private final Function<String, Executor> coders;
   private @Nullable OrderedTransport transport;
+  private Executor coder = Runnable::run;
 
   // Frames wait for the other end's greeting, which tells their format.
   private final List<Outgoing> waiting = new ArrayList<>();
   private @Nullable FrameCodec codec;
+  private volatile boolean hasFailed;
 
   CompactFraming(
-      Channel channel, IntFunction<FrameCodec> codecs, Datagrams datagrams, LinkCounters counters) {
+      Channel channel,
+      IntFunction<FrameCodec> codecs,
+      Function<String, Executor> coders,
+      Datagrams datagrams,
+      LinkCounters counters) {
+    this.coders = coders;
     this.channel = channel;
     this.codecs = codecs;
     this.datagrams = datagrams;
@@ -50,6 +65,7 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
 
   @Override
   public void open(String member) {
+    coder = coders.apply(member);
     RemoteEnd end = new RemoteEnd(member, true, counters, new Outbox(true, counters, () -> 0));
     transport = new OrderedTransport(channel, end, datagrams, this::deliver);
     transport.greet();
@@ -86,20 +102,58 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
   }
 
   private void sendWaiting() {
-    if (codec != null) {
-      List<Outgoing> taken = List.copyOf(waiting);
-      waiting.clear();
-      for (Outgoing outgoing : taken) {
-        transport().send(codec.encode(outgoing.frame()), outgoing.routine());
+    FrameCodec known = codec;
+    if (known != null) {
+      for (Outgoing outgoing : waiting) {
+        code(
+            () -> known.encode(outgoing.frame()),
+            payload -> {
+              transport().send(payload, outgoing.routine());
+              transport().flush();
+            });
       }
-      transport().flush();
+      waiting.clear();
     }
   }
 
-  /** After a bad frame the two ends no longer agree, so what follows it must not be decoded. */
   private void deliver(byte[] payload) {
-    if (channel.isOpen() && codec != null) {
-      channel.pipeline().context(this).fireChannelRead(codec.decode(payload));
+    FrameCodec known = codec;
+    if (known != null) {
+      code(
+          () -> known.decode(payload),
+          frame -> channel.pipeline().context(this).fireChannelRead(frame));
+    }
+  }
+
+  /** After a bad frame the two ends no longer agree, so what follows it must not be coded. */
+  private <T> void code(Supplier<T> work, Consumer<T> onNetworkThread) {
+    coder.execute(
+        () -> {
+          if (!hasFailed && channel.isOpen()) {
+            try {
+              T result = work.get();
+              channel.eventLoop().execute(() -> handOn(result, onNetworkThread));
+            } catch (RuntimeException failure) {
+              fail(failure);
+            }
+          }
+        });
+  }
+
+  private <T> void handOn(T result, Consumer<T> next) {
+    try {
+      if (channel.isOpen()) {
+        next.accept(result);
+      }
+    } catch (RuntimeException failure) {
+      fail(failure);
+    }
+  }
+
+  private void fail(RuntimeException failure) {
+    hasFailed = true;
+    if (!channel.eventLoop().isShuttingDown()) {
+      channel.pipeline().fireExceptionCaught(failure);
     }
   }
 

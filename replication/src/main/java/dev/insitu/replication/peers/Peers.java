@@ -14,6 +14,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Map;
@@ -23,6 +24,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
@@ -65,6 +68,7 @@ public final class Peers implements AutoCloseable {
   private final Datagrams datagrams = new Datagrams(this::resolve);
   private final Map<String, Dialled> outgoing = new ConcurrentHashMap<>();
   private final Map<String, PeerConnection> incoming = new ConcurrentHashMap<>();
+  private final Map<String, ExecutorService> coders = new ConcurrentHashMap<>();
   private final Set<String> complaints = ConcurrentHashMap.newKeySet();
   private final Set<String> resolving = ConcurrentHashMap.newKeySet();
 
@@ -204,7 +208,7 @@ public final class Peers implements AutoCloseable {
                 security,
                 dialled,
                 settings.profile().savesBytes
-                    ? new CompactFraming(channel, codecs, datagrams, counters)
+                    ? new CompactFraming(channel, codecs, Peers.this::coderOf, datagrams, counters)
                     : new PlainFraming(channel),
                 service,
                 admits,
@@ -217,6 +221,14 @@ public final class Peers implements AutoCloseable {
         made.accept(connection);
       }
     };
+  }
+
+  private Executor coderOf(String member) {
+    return coders.computeIfAbsent(
+        member,
+        unused ->
+            Executors.newSingleThreadExecutor(
+                new DefaultThreadFactory(settings.self() + "-peer-codec", true)));
   }
 
   private void complain(String complaint) {
@@ -294,5 +306,6 @@ public final class Peers implements AutoCloseable {
     security.close();
     listener.ifPresent(channel -> channel.close().awaitUninterruptibly());
     thread.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
+    coders.values().forEach(ExecutorService::shutdownNow);
   }
 }

@@ -25,9 +25,9 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
@@ -58,7 +58,8 @@ class StandbyCopyTest {
           } else if (message instanceof Message.Scan it && it.scope().isOfSnapshot()) {
             snapshots++;
           } else if (message instanceof Message.Envelope it
-              && !it.body().getCopyPiece().getKeys().isEmpty()) {
+              && it.body().getCopyPiece().getKeys().size() + it.body().getCopyPiece().getRunsCount()
+                  > 0) {
             givers.add(stage.world.machine(from).location);
             copiedShards.merge(
                 to.name, Shards.only(it.body().getCopyPiece().getShard()), (a, b) -> a | b);

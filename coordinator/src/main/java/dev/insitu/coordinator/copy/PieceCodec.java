@@ -1,4 +1,4 @@
-package dev.insitu.coordinator.shard;
+package dev.insitu.coordinator.copy;
 
 import com.google.protobuf.ByteString;
 import dev.insitu.coordinator.state.PackedKeyModel;
@@ -22,13 +22,21 @@ import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
 
 /**
- * The keys of a piece of a copy, as they cross the link. Each lane's packed keys come first, and
- * are coded together. The rest is rare, and is only deflated.
+ * The keys of a piece of a copy, as they cross to another location. Each lane's packed keys come
+ * first, and are coded together. The rest is rare, and is only deflated.
  */
 final class PieceCodec {
   private PieceCodec() {}
 
-  static ByteString encode(List<CopiedKeys> runs, int beatMs) {
+  static CopyPiece encode(CopyPiece piece, int beatMs) {
+    return piece.toBuilder().clearRuns().setKeys(encode(piece.getRunsList(), beatMs)).build();
+  }
+
+  static CopyPiece decode(CopyPiece piece) {
+    return piece.toBuilder().clearKeys().addAllRuns(decode(piece.getKeys())).build();
+  }
+
+  private static ByteString encode(List<CopiedKeys> runs, int beatMs) {
     if (runs.isEmpty()) {
       return ByteString.EMPTY;
     }
@@ -56,18 +64,7 @@ final class PieceCodec {
     return ByteString.copyFrom(out.toByteArray()).concat(deflate(others));
   }
 
-  /** Within a location, bytes are cheaper than the time to code them. */
-  static ByteString plain(List<CopiedKeys> runs) {
-    ByteString.Output out = ByteString.newOutput();
-    write(runs, out);
-    return out.toByteString();
-  }
-
-  static List<CopiedKeys> keysOf(CopyPiece piece) {
-    return piece.getPlain() ? read(piece.getKeys().newInput()) : decode(piece.getKeys());
-  }
-
-  static List<CopiedKeys> decode(ByteString bytes) {
+  private static List<CopiedKeys> decode(ByteString bytes) {
     List<CopiedKeys> runs = new ArrayList<>();
     if (!bytes.isEmpty()) {
       ByteReader in = new ByteReader(bytes.toByteArray());
@@ -94,34 +91,29 @@ final class PieceCodec {
     ByteString.Output bytes = ByteString.newOutput();
     if (!runs.isEmpty()) {
       Deflater deflater = new Deflater(Deflater.BEST_SPEED);
-      write(runs, new DeflaterOutputStream(bytes, deflater));
-      deflater.end();
+      try (OutputStream out = new DeflaterOutputStream(bytes, deflater)) {
+        for (CopiedKeys run : runs) {
+          run.writeDelimitedTo(out);
+        }
+      } catch (IOException impossible) {
+        throw new UncheckedIOException(impossible);
+      } finally {
+        deflater.end();
+      }
     }
     return bytes.toByteString();
   }
 
   private static List<CopiedKeys> inflate(ByteString bytes) {
-    return bytes.isEmpty() ? List.of() : read(new InflaterInputStream(bytes.newInput()));
-  }
-
-  private static void write(List<CopiedKeys> runs, OutputStream sink) {
-    try (OutputStream out = sink) {
-      for (CopiedKeys run : runs) {
-        run.writeDelimitedTo(out);
-      }
-    } catch (IOException impossible) {
-      throw new UncheckedIOException(impossible);
-    }
-  }
-
-  private static List<CopiedKeys> read(InputStream source) {
     List<CopiedKeys> runs = new ArrayList<>();
-    try (InputStream in = source) {
-      for (CopiedKeys run; (run = CopiedKeys.parseDelimitedFrom(in)) != null; ) {
-        runs.add(run);
+    if (!bytes.isEmpty()) {
+      try (InputStream in = new InflaterInputStream(bytes.newInput())) {
+        for (CopiedKeys run; (run = CopiedKeys.parseDelimitedFrom(in)) != null; ) {
+          runs.add(run);
+        }
+      } catch (IOException damaged) {
+        throw new UncheckedIOException(damaged);
       }
-    } catch (IOException damaged) {
-      throw new UncheckedIOException(damaged);
     }
     return runs;
   }
