@@ -48,10 +48,18 @@ public final class Inbox {
       return;
     }
     int bytes = Math.max(Outbox.guessBytes(message), codedBytes);
-    if (waitingBytes.addAndGet(bytes) >= LIMIT_BYTES) {
+    int waiting = waitingBytes.addAndGet(bytes);
+    if (waiting >= LIMIT_BYTES) {
       throttle();
     }
-    executor.execute(() -> receive(from, message, bytes));
+    Message carried = message instanceof Message.Relay relay ? relay.message() : message;
+    if (executor instanceof GatheringExecutor patient
+        && carried instanceof Message.Reports
+        && waiting < LIMIT_BYTES / 2) {
+      patient.gather(() -> receive(from, message, bytes));
+    } else {
+      executor.execute(() -> receive(from, message, bytes));
+    }
   }
 
   private void receive(String from, Message message, int bytes) {

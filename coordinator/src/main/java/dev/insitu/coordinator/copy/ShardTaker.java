@@ -91,6 +91,7 @@ public final class ShardTaker implements Sieve {
   private long epochMs = Time.MIN_TIME;
 
   private long held;
+  private boolean anyWasScanning = true;
 
   /** Those that have been whole here at some time since they were acquired. */
   private long completed;
@@ -134,7 +135,10 @@ public final class ShardTaker implements Sieve {
 
   private long findHeld() {
     long unfinished = Shards.NONE;
-    for (int position = 0; position < excused.length; position++) {
+    boolean mayHaveExcused = anyWasScanning;
+    anyWasScanning = !own.streams().scanning().isEmpty();
+    int sites = mayHaveExcused || anyWasScanning ? excused.length : 0;
+    for (int position = 0; position < sites; position++) {
       SiteStream stream = own.streams().all().get(position);
       long lacking = stream.unfinished();
       excused[position] = isActive ? lacking : excused[position] & lacking;
@@ -317,6 +321,7 @@ public final class ShardTaker implements Sieve {
       }
     } else if (copy.isReached()) {
       copy.finish(nowMs);
+      anyWasScanning = true;
       copy.lackedByOwner().forEach(position -> excused[position] |= Shards.only(copy.shard));
       end(copy.shard);
     } else if (Math.abs(nowMs - transfer.wholeMs) > Timeouts.PATIENCE_MS) {

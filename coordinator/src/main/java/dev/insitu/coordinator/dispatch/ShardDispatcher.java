@@ -209,12 +209,12 @@ public final class ShardDispatcher {
 
   /** Whether some heard site has yet to name the keys that the last owner may have left open. */
   public boolean isReplaying() {
-    return sites.all().stream().anyMatch(stream -> stream.heard && !stream.replay.isDone());
+    return sites.scanning().stream().anyMatch(stream -> stream.heard && !stream.replay.isDone());
   }
 
   /** When a site last became heard or unheard. */
   public long sitesChangedMs() {
-    return sites.all().stream().mapToLong(site -> site.changedMs).reduce(Time.MIN_TIME, Math::max);
+    return sites.changedMs();
   }
 
   public List<SiteStream> slowSites() {

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.dispatch;
 
+import java.util.ArrayList;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
@@ -30,6 +31,7 @@ public final class SiteStreams {
 
   private List<SiteId> unheardSites = List.of();
   private List<String> unheard = List.of();
+  private long changedMs;
 
   /** It has all that have unfinished scans. It is null when one may have joined them. */
   private @Nullable List<SiteStream> scanning;
@@ -77,7 +79,13 @@ public final class SiteStreams {
 
   /** It changes when a site becomes slow or catches up. */
   List<SiteStream> slow() {
-    return all.stream().filter(SiteStream::isSlow).toList();
+    List<SiteStream> slow = new ArrayList<>(0);
+    for (SiteStream stream : all) {
+      if (stream.isSlow()) {
+        slow.add(stream);
+      }
+    }
+    return slow;
   }
 
   /** The watermark of the keys that no preview mentions. */
@@ -188,7 +196,13 @@ public final class SiteStreams {
     listUnheard();
   }
 
+  /** When a site last became heard or unheard. */
+  long changedMs() {
+    return changedMs;
+  }
+
   private void listUnheard() {
+    changedMs = all.stream().mapToLong(site -> site.changedMs).reduce(Time.MIN_TIME, Math::max);
     unheardSites = all.stream().filter(one -> !one.heard).map(one -> one.site).toList();
     unheard = unheardSites.stream().map(SiteId::name).toList();
   }

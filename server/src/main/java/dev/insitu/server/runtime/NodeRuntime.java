@@ -1,5 +1,6 @@
 package dev.insitu.server.runtime;
 
+import dev.insitu.transport.GatheringExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
@@ -64,6 +65,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final MachineClocks machine;
   private final WallClockSteps wallSteps;
   private final CoreThread core = new CoreThread();
+  private final GatheringExecutor mail = new GatheringExecutor(core);
   private final Links links;
   private final Identities identities;
   private final Reloaded<CertificateCheck> certificate;
@@ -103,7 +105,7 @@ public final class NodeRuntime implements AutoCloseable {
             config,
             later -> core.execute(() -> reconfigure(later)),
             core.end()::completeExceptionally);
-    this.links = new Links(config, core, this::receive, this::intercept);
+    this.links = new Links(config, mail, this::receive, this::intercept);
     this.signatures = CoordinatorSignatures.follow(config.tls(), this::topology);
     this.identities = new Identities(this);
     this.watchdog = new EventLoopWatchdog(core);
@@ -287,14 +289,23 @@ public final class NodeRuntime implements AutoCloseable {
     clock.compare(monotonicMs());
     healthCollector.poll(monotonicMs());
     role.poll();
-    nextPoll = core.schedule(role.pauseMs(), this::poll);
+    nextPoll = core.schedule(role.pauseMs(), this::pollAfterMail);
+  }
+
+  private void pollAfterMail() {
+    nextPoll = null;
+    if (mail.release()) {
+      core.execute(this::poll);
+    } else {
+      poll();
+    }
   }
 
   /** Brings the next poll forward. Call it on the core thread. */
   public void pollWithin(long delayMs) {
     if (nextPoll != null && nextPoll.getDelay(MILLISECONDS) > delayMs) {
       nextPoll.cancel(false);
-      nextPoll = core.schedule(delayMs, this::poll);
+      nextPoll = core.schedule(delayMs, this::pollAfterMail);
     }
   }
 
