@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.lane;
 
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyWeigher;
@@ -22,11 +23,13 @@ final class ClaimScreen {
   private static final int MOST_KEPT = 64;
 
   private final EvaluationContext context;
+  private final Roster roster;
 
   /** By the count of the claims and their highest level. */
   private final Long2ObjectMap<List<LaneRule>> reached = new Long2ObjectOpenHashMap<>(0);
 
-  ClaimScreen(EvaluationContext context) {
+  ClaimScreen(EvaluationContext context, Roster roster) {
+ this.roster = roster;
     this.context = context;
   }
 
@@ -54,7 +57,7 @@ final class ClaimScreen {
     if (rules == null) {
       rules = new ArrayList<>(0);
       for (LaneRule rule : context.lane().members()) {
-        double allowed = Math.max(context.allowedPartOfHit(rule), context.lane().allowances());
+        double allowed = Math.max(context.allowedPartOfHit(rule), context.lane().allowances(rule, roster));
         if (!KeyWeigher.fallsShort(claims * rule.partOfHit(level) + allowed)) {
           rules.add(rule);
         }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.lane;
 
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.coordinator.evaluation.BusyKeys;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
@@ -45,6 +46,7 @@ public final class LaneState {
 
   private final KeyStateStore store;
   private final MemoryBudget memory;
+  private final Roster roster;
   private final ClaimRebalancer rebalancer;
 
   private final SentRecorder recorder;
@@ -94,7 +96,8 @@ public final class LaneState {
       KeyCoverage coverage,
       @Nullable LaneState earlier) {
     this.context = context;
-    this.screen = new ClaimScreen(context);
+    this.roster = environment.sites().roster();
+    this.screen = new ClaimScreen(context, roster);
     this.memory = environment.memory();
     this.store =
         earlier != null
@@ -162,7 +165,7 @@ public final class LaneState {
     boolean lacked = lacksAnUnheardSite;
     boolean hearsSame = context.unheard().equals(later.unheard());
     context = later;
-    screen = isSame ? screen : new ClaimScreen(later);
+    screen = isSame ? screen : new ClaimScreen(later, roster);
     lacksAnUnheardSite = lacksAnUnheardSite();
     if (!isSame || !hearsSame || lacked != lacksAnUnheardSite) {
       anyMayLackSentEvents = null;
@@ -350,7 +353,7 @@ public final class LaneState {
     if (isNew) {
       state.apply(lane(), site, head);
       own.forEach(statement -> state.apply(lane(), site, statement));
-      KeyWeigher.noteNearness(state, lane(), context.horizonMs() - lane().withinMs());
+      KeyWeigher.noteNearness(state, lane(), roster, context.horizonMs() - lane().withinMs());
     }
     DeferredClaims deferred = coverage.deferred();
     if (coverage.isRationed()
@@ -730,7 +733,7 @@ public final class LaneState {
         allowed += rule.partOfHit(rule.roomForAFew());
       }
     }
-    return KeyWeigher.isPlainlyClear(state, lane(), rule, ends, allowed, work);
+    return KeyWeigher.isPlainlyClear(state, lane().allowances(rule, roster), rule, ends, allowed, work);
   }
 
   /** Drops what no window that is still evaluated can hold. */

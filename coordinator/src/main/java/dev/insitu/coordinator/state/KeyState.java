@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -640,7 +641,7 @@ public final class KeyState {
   }
 
   /** Drops what no window that is still evaluated can hold, unless a gap may be owed for it. */
-  void expireBefore(Lane lane, long timeMs) {
+  void expireBefore(Lane lane, Roster roster, long timeMs) {
     if (parked != null) {
       return;
     }
@@ -657,7 +658,7 @@ public final class KeyState {
     heaviest = null;
     if (notable) {
       notable = false;
-      KeyWeigher.noteNearness(this, lane, timeMs);
+      KeyWeigher.noteNearness(this, lane, roster, timeMs);
     }
   }
 

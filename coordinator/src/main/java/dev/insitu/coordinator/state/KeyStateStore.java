@@ -195,7 +195,7 @@ public final class KeyStateStore {
   /** Drops what has expired of a key that is not open. */
   public void expire(Lane lane, String key, long beforeMs, long evictBeforeMs) {
     KeyState state = open(key);
-    state.expireBefore(lane, beforeMs);
+    state.expireBefore(lane, sites.roster(), beforeMs);
     close(state, evictBeforeMs);
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -38,10 +39,11 @@ public final class KeyWeigher {
   /**
    * Whether the key's {@link Distance} rules out a hit in these windows.
    *
+   * @param mostAllowed what their allowances may yet rise to
    * @param allowed what the sites may give toward a hit beside their claims and pushed events
    */
   public static boolean isPlainlyClear(
-      KeyState key, Lane lane, LaneRule rule, Span ends, double allowed, WorkBudget work) {
+      KeyState key, double mostAllowed, LaneRule rule, Span ends, double allowed, WorkBudget work) {
     Span span = ends.events(rule.withinMs());
     double claimed = claimedPart(key, rule, span);
     double unseen = claimed + allowed;
@@ -57,7 +59,7 @@ public final class KeyWeigher {
     } catch (WorkBudget.Exceeded overrun) {
       isClear = false;
     }
-    key.notable |= claimed + known + lane.allowances() >= WHOLE;
+    key.notable |= claimed + known + mostAllowed >= WHOLE;
     return isClear;
   }
 
@@ -174,11 +176,11 @@ public final class KeyWeigher {
   }
 
   /** Notes whether a higher allowance or a new rule could make a hit from this instant on. */
-  public static void noteNearness(KeyState key, Lane lane, long fromMs) {
+  public static void noteNearness(KeyState key, Lane lane, Roster roster, long fromMs) {
     noteSharedClaims(key, lane, fromMs);
     for (int i = 0; i < lane.members().size() && !key.notable; i++) {
-      key.notable =
-          partOfHit(key, lane.members().get(i), Span.from(fromMs)) + lane.allowances() >= WHOLE;
+      LaneRule rule = lane.members().get(i);
+      key.notable = partOfHit(key, rule, Span.from(fromMs)) + lane.allowances(rule, roster) >= WHOLE;
     }
   }
 

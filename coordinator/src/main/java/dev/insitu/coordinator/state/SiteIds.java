@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.state;
 
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.cluster.Topology;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -14,9 +15,11 @@ public final class SiteIds {
   private final Map<String, SiteId> byName = new HashMap<>();
   private final Map<String, SiteId> byMember = new HashMap<>();
   private final List<String> removed;
+  private final Roster roster;
   private final List<SiteId> former = new ArrayList<>();
 
   public SiteIds(Topology topology) {
+    roster = topology.roster();
     removed = topology.siteList().removed();
     bySeat = new SiteId[topology.roster().seats().size()];
     removed.stream()
@@ -34,6 +37,10 @@ public final class SiteIds {
   /** In the order of {@link Topology#sites}. */
   public List<SiteId> all() {
     return all;
+  }
+
+  public Roster roster() {
+    return roster;
   }
 
   /** The names of the sites that have left. */

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.shard;
 
+import dev.insitu.protocol.message.Request;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -173,6 +174,40 @@ class RescanGapTest implements Workers {
     assertThat(outputs)
         .anyMatch(ShardOutput.ToSite.class::isInstance)
         .noneMatch(ShardOutput.Pending.class::isInstance);
+  }
+
+  /** Among a thousand sites, some allowance has risen again before any pass can end. */
+  @Test
+  void everyKeyIsReachedWhileAllowancesKeepRising() {
+    Lane lane = laneOf(">= 10");
+    List<Statement.OfKey> calls = new ArrayList<>();
+    List<String> near = new ArrayList<>();
+    for (int phone = 0; phone < 2_000; phone++) {
+      String key = "+" + phone;
+      boolean isNear = phone % 500 == 0;
+      near.addAll(isNear ? List.of(key) : List.of());
+      for (int call = 0; call < (isNear ? 9 : 7); call++) {
+        List<Value> values = List.of(new Value.Text(key));
+        calls.add(new Statement.Push(0, key, nowMs, TOPOLOGY.beatOf(nowMs), calls.size(), values));
+      }
+    }
+    shard.acquire(
+        new Command.Checkpoint(Shards.only(0), TOPOLOGY.beatOf(nowMs), Map.of(), List.of()),
+        batch(lane, calls.toArray(Statement.OfKey[]::new)));
+    passSeconds(lane, 1);
+    assertThat(outputs).noneMatch(ShardOutput.ToSite.class::isInstance);
+
+    allowance = Steps.NONE.set(nowMs, Time.MAX_TIME, WeightLevel.atMost(0.15));
+    shard.deliver(batch(lane), nowMs);
+    for (int turn = 0; turn < 1_000; turn++) {
+      shard.rescan(new RescanRequest(new RescanRequest.Scope(0, 0), nowMs, TOPOLOGY.beatOf(nowMs)));
+      turns.remove().run();
+    }
+
+    assertThat(outputs)
+        .filteredOn(ShardOutput.ToSite.class::isInstance)
+        .map(output -> ((Request.OfKey) ((ShardOutput.ToSite) output).request()).key())
+        .hasSameElementsAs(near);
   }
 
   private Lane holdAMatchUntilItExpires() {

@@ -52,7 +52,7 @@ class DistanceTest {
         Span ends = new Span(timeMs, timeMs + rule.withinMs() - 1);
         double allowed = random.nextInt(10) == 0 ? 0.4 * random.nextDouble() : 0.05;
         WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
-        if (!KeyWeigher.isPlainlyClear(state, lane, rule, ends, allowed, work)) {
+        if (!KeyWeigher.isPlainlyClear(state, lane.allowances(), rule, ends, allowed, work)) {
           doubted++;
           continue;
         }

@@ -107,7 +107,7 @@ class KeyStateTest {
         () ->
             KeyWeigher.isPlainlyClear(
                 state,
-                lane,
+                lane.allowances(),
                 lane.members().get(0),
                 Span.from(0),
                 0,

@@ -341,12 +341,19 @@ public final class Lane {
    * of the sites alters it.
    */
   public int allowance(LaneRule rule, Roster roster, String site) {
+    return roster.hasShare(site) ? share(rule, roster) : WeightLevel.NONE;
+  }
+
+  /** The same as {@link #allowances()}, but nothing for a rule under which no site can have one. */
+  public double allowances(LaneRule rule, Roster roster) {
+    return rule.lightest() > 0 && share(rule, roster) == WeightLevel.NONE ? 0 : allowances();
+  }
+
+  private int share(LaneRule rule, Roster roster) {
     int named = anyRule().sites().size();
     int shares = named == 0 ? roster.shares() : Math.min(named, roster.shares());
     int level = WeightLevel.atMost(allowances() / shares * rule.share(rule.filterInUse()));
-    return roster.hasShare(site) && WeightLevel.weight(level) >= rule.lightest()
-        ? level
-        : WeightLevel.NONE;
+    return WeightLevel.weight(level) >= rule.lightest() ? level : WeightLevel.NONE;
   }
 
   /** The event that a site pushed, with its key back in place: a copy that others can share. */
