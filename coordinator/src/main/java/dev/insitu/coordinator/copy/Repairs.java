@@ -22,7 +22,9 @@ final class Repairs {
 
   void update(SiteStreams streams, boolean standsBy, long nowMs) {
     List<SiteStream> holed =
-        standsBy ? streams.scanning().stream().filter(it -> canRestate(it, nowMs)).toList() : List.of();
+        standsBy
+            ? streams.scanning().stream().filter(it -> canRestate(it, nowMs)).toList()
+            : List.of();
     sites = holed.size() <= Math.max(1, streams.all().size() / ONE_IN) ? holed : List.of();
   }
 

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.gateway;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Timeouts;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -66,12 +67,14 @@ final class SharedLateness {
 
   /** What to add to each site's timeouts. It is 0 once nothing comes any more. */
   long slackMs(long nowMs) {
-    long[] lateMs =
-        latest.values().stream()
-            .filter(arrival -> nowMs - arrival.atMs() < Timeouts.SESSION_TIMEOUT_MS)
-            .mapToLong(Arrival::lateMs)
-            .sorted()
-            .toArray();
-    return lateMs.length > SITES / 2 ? 2 * lateMs[lateMs.length - 1 - SITES / 2] : 0;
+    long[] lateMs = new long[SITES];
+    int recent = 0;
+    for (Arrival arrival : latest.values()) {
+      if (nowMs - arrival.atMs() < Timeouts.SESSION_TIMEOUT_MS) {
+        lateMs[recent++] = arrival.lateMs();
+      }
+    }
+    Arrays.sort(lateMs, 0, recent);
+    return recent > SITES / 2 ? 2 * lateMs[recent - 1 - SITES / 2] : 0;
   }
 }

@@ -1,12 +1,12 @@
 package dev.insitu.coordinator.lane;
 
-import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
+import dev.insitu.protocol.cluster.Roster;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -29,7 +29,7 @@ final class ClaimScreen {
   private final Long2ObjectMap<List<LaneRule>> reached = new Long2ObjectOpenHashMap<>(0);
 
   ClaimScreen(EvaluationContext context, Roster roster) {
- this.roster = roster;
+    this.roster = roster;
     this.context = context;
   }
 
@@ -57,7 +57,8 @@ final class ClaimScreen {
     if (rules == null) {
       rules = new ArrayList<>(0);
       for (LaneRule rule : context.lane().members()) {
-        double allowed = Math.max(context.allowedPartOfHit(rule), context.lane().allowances(rule, roster));
+        double allowed =
+            Math.max(context.allowedPartOfHit(rule), context.lane().allowances(rule, roster));
         if (!KeyWeigher.fallsShort(claims * rule.partOfHit(level) + allowed)) {
           rules.add(rule);
         }

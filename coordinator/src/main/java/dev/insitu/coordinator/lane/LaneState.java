@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.lane;
 
-import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.coordinator.evaluation.BusyKeys;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
@@ -20,6 +19,7 @@ import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.WorkBudget;
 import java.util.ArrayList;
@@ -733,7 +733,8 @@ public final class LaneState {
         allowed += rule.partOfHit(rule.roomForAFew());
       }
     }
-    return KeyWeigher.isPlainlyClear(state, lane().allowances(rule, roster), rule, ends, allowed, work);
+    return KeyWeigher.isPlainlyClear(
+        state, lane().allowances(rule, roster), rule, ends, allowed, work);
   }
 
   /** Drops what no window that is still evaluated can hold. */

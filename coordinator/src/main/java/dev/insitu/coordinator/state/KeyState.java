@@ -1,11 +1,11 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.PagedList;

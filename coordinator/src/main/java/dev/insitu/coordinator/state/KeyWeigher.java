@@ -1,11 +1,11 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
@@ -180,7 +180,8 @@ public final class KeyWeigher {
     noteSharedClaims(key, lane, fromMs);
     for (int i = 0; i < lane.members().size() && !key.notable; i++) {
       LaneRule rule = lane.members().get(i);
-      key.notable = partOfHit(key, rule, Span.from(fromMs)) + lane.allowances(rule, roster) >= WHOLE;
+      key.notable =
+          partOfHit(key, rule, Span.from(fromMs)) + lane.allowances(rule, roster) >= WHOLE;
     }
   }
 

@@ -1,6 +1,5 @@
 package dev.insitu.server.runtime;
 
-import dev.insitu.transport.GatheringExecutor;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.toMap;
 
@@ -32,6 +31,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.server.identity.Identities;
 import dev.insitu.transport.CertificateCheck;
 import dev.insitu.transport.CoordinatorSignatures;
+import dev.insitu.transport.GatheringExecutor;
 import dev.insitu.transport.HttpsCertificate;
 import dev.insitu.transport.Links;
 import java.io.IOException;
