@@ -280,6 +280,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A deployment file that was unreadable for a moment was never read again](unreadable-deployment-file.md)
 - [The replay of a long outage did not finish](replay-that-never-ends.md)
 - [Owners that died before their loads ended got nowhere](short-lived-owners.md)
+- [Known hits got no lookup for 80 s](lookups-in-debt.md)
 - [A takeover named a site whose cut had ended](links-after-a-cut.md)
 - [A key whose calls filled its site's line had no status](status-behind-a-full-line.md)
 - [After a change of the authority, lost rules could not be taken back](new-authority.md)

@@ -58,6 +58,10 @@ final class OverdueLookups {
     return inUse.length() > weight * RANKS_PER_HIT;
   }
 
+  boolean hasKnownHit() {
+    return inUse.get(KNOWN_HIT);
+  }
+
   /** Some slot must be waiting. */
   int takeHeaviest() {
     int slot = waiting.get(inUse.length() - 1).firstInt();

@@ -34,16 +34,15 @@ class OpenSeedsTest {
     KnownBug.breaks(() -> assertThat(found).isEmpty());
   }
 
-  /** It once had a listed window of one rule alerted ahead of an earlier one of another, too. */
+  /**
+   * It is mended. The first lookups of its cold load cost a hundred times their budget, and its
+   * known hits then got none for 80 s.
+   */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void aColdLoadInTinyPartsEndsWithinTheCalm() {
-    List<Violation> found =
-        violationsBesideLateness(Ordeal.WITHOUT_STANDBY + 970_000_077_102L, true);
+  void knownHitsAreLookedUpHoweverMuchTheFirstLookupsHaveCost() {
+    Ordeal ordeal = new Ordeal(Ordeal.WITHOUT_STANDBY + 970_000_077_102L, true, null);
 
-    assertThat(found)
-        .allMatch(it -> it.kind() == Kind.MISSED && it.detail().endsWith("has no alert"));
-    KnownBug.breaks(() -> assertThat(found).isEmpty());
+    assertThat(ordeal.run().verdict().violations()).isEmpty();
   }
 
   private static List<Violation> violationsBesideLateness(long seed, boolean apart) {
