@@ -9,8 +9,11 @@ import dev.insitu.coordinator.work.Blocker;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.rules.WorkBudget;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -24,10 +27,11 @@ public final class SlowSites {
   private final LaneState lane;
   private final int shard;
 
-  // The last context without all of them, and what it was made of.
-  private @Nullable EvaluationContext prompt;
-  private @Nullable EvaluationContext promptOf;
-  private int promptRule;
+  private record Choice(int rule, Set<SiteId> slow) {}
+
+  // Each of these takes a walk over all sites, and many keys need the same few.
+  private final Map<Choice, Optional<EvaluationContext>> made = new HashMap<>(0);
+  private @Nullable EvaluationContext madeOf;
 
   SlowSites(LaneState lane, int shard) {
     this.lane = lane;
@@ -35,10 +39,19 @@ public final class SlowSites {
   }
 
   /** What a verdict rests on without these sites and those that are left out for the rule. */
+  @SuppressWarnings("ReferenceEquality") // Comparing two contexts costs more than making one.
   public @Nullable EvaluationContext without(LaneRule rule, Set<SiteId> slow) {
-    return slow.isEmpty()
-        ? lane.context().withoutLeftOut(rule)
-        : lane.context().withoutSlow(rule, slow, shard);
+    EvaluationContext context = lane.context();
+    if (slow.isEmpty()) {
+      return context.withoutLeftOut(rule);
+    } else if (madeOf != context) {
+      madeOf = context;
+      made.clear();
+    }
+    return made.computeIfAbsent(
+            new Choice(rule.id(), slow),
+            unused -> Optional.ofNullable(context.withoutSlow(rule, slow, shard)))
+        .orElse(null);
   }
 
   /**
@@ -116,14 +129,8 @@ public final class SlowSites {
         : owed.pull != null && owed.pull.requests.awaitsOnly(lane.context().slow());
   }
 
-  @SuppressWarnings("ReferenceEquality") // Comparing two contexts costs more than making one.
   private @Nullable EvaluationContext prompt(LaneRule rule) {
-    if (promptOf != lane.context() || promptRule != rule.id()) {
-      promptOf = lane.context();
-      promptRule = rule.id();
-      prompt = without(rule, promptOf.slow());
-    }
-    return prompt;
+    return without(rule, lane.context().slow());
   }
 
   /** The slow sites that have sent no event in the span which the rule reads. */

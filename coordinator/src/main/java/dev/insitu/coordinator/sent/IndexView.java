@@ -10,31 +10,45 @@ import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * One shard's part of the {@link SentIndex}, under one keying. For nearly all keys, one probe tells
  * that no site which it follows has sent anything, however many those are. A site that comes or
- * goes costs only its own chunks.
+ * goes costs only its own chunks, and a question only the sites that it is about.
  */
 final class IndexView {
   /** A chunk, and how many of its entries have been read. */
   static final class Followed {
     final SentIndex.Chunk chunk;
     int entries;
+    private final SiteId site;
+    private final int number;
     private int arrivals = -1;
-    private boolean isWanted;
 
-    Followed(SentIndex.Chunk chunk) {
+    private Followed(SentIndex.Chunk chunk, SiteId site, int number) {
       this.chunk = chunk;
+      this.site = site;
+      this.number = number;
     }
+  }
+
+  /** One site's chunks, and the index as it was when they were last completed and read. */
+  private static final class Source {
+    final Map<Period, Followed> chunks = new TreeMap<>();
+    long fromMs = Time.MAX_TIME;
+    long version = -1;
+    long growth = -1;
+    boolean wasAsked;
   }
 
   private final int shard;
@@ -44,24 +58,20 @@ final class IndexView {
   /** By number. That of a dropped chunk is free for another. */
   private final List<@Nullable Followed> followed = new ArrayList<>();
 
-  private final Set<SentLog.Shelf> shelves = new HashSet<>();
+  private final Map<SiteId, Source> sources = new HashMap<>();
 
   /** By a key's tag, the chunks that may have it: one bit for each number modulo 64. */
   private final Int2LongOpenHashMap chunksByTag = new Int2LongOpenHashMap(0);
 
   private final Set<SentIndex.Chunk> withUntold = new HashSet<>();
   private final Set<SentIndex.Chunk> withAnyKey = new HashSet<>();
-  private final Set<String> askedSites = new HashSet<>();
   private long version = -1;
-  private long growth = -1;
 
   /** How many entries of dropped chunks have left their bits behind. */
   private long staleEntries;
 
-  // The last question, which is nearly always the next one too.
+  /** Those that were last asked about. */
   private Set<SiteId> sites = Set.of();
-  private long fromMs = Time.MAX_TIME;
-  private boolean wasAsked;
 
   IndexView(int shard, Keying keying, SentLog log) {
     this.shard = shard;
@@ -77,20 +87,28 @@ final class IndexView {
     long latest = log.index.version();
     long grown = log.index.growth();
     boolean isIntact = latest == version || !forgetDropped();
-    boolean isNewQuestion = latest != version || wantedFromMs < fromMs || !wanted.equals(sites);
+    version = latest;
     sites = wanted;
-    wasAsked = true;
-    if (isNewQuestion) {
-      fromMs = wantedFromMs;
-      version = latest;
-      addChunks();
-    }
-    if (isNewQuestion || grown != growth) {
-      growth = grown;
-      for (int number = 0; number < followed.size(); number++) {
-        readOn(number);
+    List<Followed> unread = new ArrayList<>(0);
+    for (SiteId site : wanted) {
+      Source source = sources.computeIfAbsent(site, unused -> new Source());
+      source.wasAsked = true;
+      if (source.version != latest || wantedFromMs < source.fromMs) {
+        source.version = latest;
+        source.fromMs = wantedFromMs;
+        source.growth = -1;
+        for (Period period : log.periodsFrom(wantedFromMs)) {
+          source.chunks.computeIfAbsent(period, unused -> add(period, site));
+        }
+      }
+      if (source.growth != grown) {
+        source.growth = grown;
+        unread.addAll(source.chunks.values());
       }
     }
+    // The shards begin with different chunks, so that their workers fill them side by side.
+    Collections.rotate(unread, shard);
+    unread.forEach(this::readOn);
     return isIntact;
   }
 
@@ -101,7 +119,7 @@ final class IndexView {
     for (; bits != 0; bits &= bits - 1) {
       for (int i = Long.numberOfTrailingZeros(bits); i < followed.size(); i += Long.SIZE) {
         Followed one = followed.get(i);
-        if (one != null && one.isWanted) {
+        if (one != null && sites.contains(one.site)) {
           found.add(one);
         }
       }
@@ -131,45 +149,28 @@ final class IndexView {
    * Keeps the chunks of these sites, and of those that were asked about since the last call.
    * Returns the same as {@link #follow}.
    */
-  boolean keep(List<String> unheard) {
+  boolean keep(Set<SiteId> unheard) {
     boolean isIntact = log.index.version() == version || !forgetDropped();
-    if (wasAsked) {
-      sites.forEach(site -> askedSites.add(site.name()));
-    }
-    wasAsked = false;
-    askedSites.addAll(unheard);
-    live()
-        .filter(one -> askedSites.contains(one.chunk.shelf.site()))
-        .forEach(one -> one.chunk.keep());
-    askedSites.clear();
+    sources.forEach(
+        (site, source) -> {
+          if (source.wasAsked || unheard.contains(site)) {
+            source.chunks.values().forEach(one -> one.chunk.keep());
+          }
+          source.wasAsked = false;
+        });
     return isIntact;
   }
 
-  private void addChunks() {
-    Set<String> names = sites.stream().map(SiteId::name).collect(Collectors.toSet());
-    askedSites.addAll(names);
-    List<SentLog.Shelf> missing = new ArrayList<>();
-    for (String site : names) {
-      for (Period period : log.periodsFrom(fromMs)) {
-        SentLog.Shelf shelf = new SentLog.Shelf(period, site);
-        if (shelves.add(shelf)) {
-          missing.add(shelf);
-        }
-      }
+  private Followed add(Period period, SiteId site) {
+    int number = followed.indexOf(null);
+    if (number < 0) {
+      number = followed.size();
+      followed.add(null);
     }
-    // The shards begin with different chunks, so that their workers fill them side by side.
-    Collections.rotate(missing, shard);
-    int number = 0;
-    for (SentLog.Shelf shelf : missing) {
-      while (number < followed.size() && followed.get(number) != null) {
-        number++;
-      }
-      if (number == followed.size()) {
-        followed.add(null);
-      }
-      followed.set(number, new Followed(log.index.chunkOf(shelf, keying)));
-    }
-    live().forEach(one -> one.isWanted = names.contains(one.chunk.shelf.site()));
+    SentLog.Shelf shelf = new SentLog.Shelf(period, site.name());
+    Followed added = new Followed(log.index.chunkOf(shelf, keying), site, number);
+    followed.set(number, added);
+    return added;
   }
 
   /** Returns whether there were any. Their bits stay until they outnumber those of the others. */
@@ -178,7 +179,9 @@ final class IndexView {
     followed.replaceAll(
         one -> one != null && one.chunk.isDropped() && dropped.add(one) ? null : one);
     for (Followed one : dropped) {
-      shelves.remove(one.chunk.shelf);
+      Source source = Objects.requireNonNull(sources.get(one.site));
+      source.chunks.remove(one.chunk.shelf.period());
+      source.version = -1;
       withUntold.remove(one.chunk);
       withAnyKey.remove(one.chunk);
       staleEntries += one.entries;
@@ -187,7 +190,11 @@ final class IndexView {
       staleEntries = 0;
       chunksByTag.clear();
       chunksByTag.trim();
-      followed.replaceAll(one -> one == null ? null : new Followed(one.chunk));
+      for (Source source : sources.values()) {
+        source.growth = -1;
+        source.chunks.replaceAll((period, one) -> new Followed(one.chunk, one.site, one.number));
+        source.chunks.values().forEach(one -> followed.set(one.number, one));
+      }
     }
     return !dropped.isEmpty();
   }
@@ -196,13 +203,12 @@ final class IndexView {
     return followed.stream().filter(Objects::nonNull);
   }
 
-  private void readOn(int number) {
-    Followed one = followed.get(number);
-    if (one == null || !one.isWanted || one.arrivals == one.chunk.arrivals()) {
+  private void readOn(Followed one) {
+    if (one.arrivals == one.chunk.arrivals()) {
       return;
     }
     one.arrivals = one.chunk.arrivals();
-    long bit = 1L << (number % Long.SIZE);
+    long bit = 1L << (one.number % Long.SIZE);
     one.entries =
         one.chunk.readTags(
             shard, one.entries, tag -> chunksByTag.put(tag, chunksByTag.get(tag) | bit));

@@ -92,7 +92,7 @@ public final class UnheardEvents {
 
   /** Call it about once a second. */
   public void tick(EvaluationContext context) {
-    if (!view.keep(context.unheardNames())) {
+    if (!view.keep(context.unheard())) {
       forgetTraces();
     }
   }

@@ -71,6 +71,11 @@ public final class Revisions {
 
     boolean prefetched;
 
+    /** It rests while all these slow sites have yet to report up to that instant. */
+    Set<SiteId> awaited = Set.of();
+
+    long awaitedMs;
+
     /** How often it has asked for the events that its evidence lacks, and in which beat last. */
     int exhibitRounds;
 
@@ -140,7 +145,9 @@ public final class Revisions {
     }
     readThisBeat = false;
     for (Task task : List.copyOf(tasks.values())) {
-      if (unrevised.has(queue, task.offset)) {
+      if (rests(task)) {
+        continue;
+      } else if (unrevised.has(queue, task.offset)) {
         due.add(task);
       } else {
         drop(task);
@@ -148,7 +155,26 @@ public final class Revisions {
     }
   }
 
+  /** Each alert names all slow sites, and they may take dozens of moves to pass it. */
+  private static boolean rests(Task task) {
+    for (SiteId site : task.awaited) {
+      if (!isSlowBefore(site, task.awaitedMs, task.window.lane.context())) {
+        task.awaited = Set.of();
+      }
+    }
+    return !task.awaited.isEmpty();
+  }
+
+  private static boolean isSlowBefore(SiteId site, long timeMs, EvaluationContext context) {
+    return context.positionOf(site).slow() && !hasReported(site, timeMs, context);
+  }
+
+  private static boolean hasReported(SiteId site, long timeMs, EvaluationContext context) {
+    return context.positionOf(site).closedBeat() >= Math.floorDiv(timeMs - 1, context.beatMs()) + 1;
+  }
+
   public void onUnheardChanged(Set<String> before, Set<String> now) {
+    tasks.values().forEach(task -> task.awaited = Set.of());
     List<String> back = before.stream().filter(site -> !now.contains(site)).toList();
     if (!back.isEmpty() || !setAside.isEmpty()) {
       returned.addAll(back);
@@ -292,22 +318,31 @@ public final class Revisions {
   }
 
   /**
-   * Of several slow sites that an alert names, one may catch up long before the others. Only the
-   * plain case is revised then, and any other once they all have.
+   * Of several slow sites that an alert names, one may catch up long before the others. It is ruled
+   * out then, or the plain case is revised. Any other is revised once they all have.
    */
   private void reviseWithoutSlow(Task task, long returnedMs, EvaluationContext live) {
     Set<SiteId> behind = new HashSet<>(live.slow());
-    behind.removeIf(site -> live.positionOf(site).closedBeat() * live.beatMs() >= returnedMs);
+    behind.removeIf(site -> hasReported(site, returnedMs, live));
     Set<SiteId> back = new HashSet<>(task.unheard);
     back.removeIf(site -> behind.contains(site) || !live.hears(site));
-    if (behind.isEmpty() || back.isEmpty() || task.window.outlastsMember()) {
+    if (behind.isEmpty() || task.window.outlastsMember()) {
+      return;
+    } else if (back.isEmpty()) {
+      behind.retainAll(task.unheard);
+      task.awaited = task.prefetched ? behind : Set.of();
+      task.awaitedMs = returnedMs;
       return;
     }
     task.window.recall(Map.of());
-    EvaluationContext rest =
-        task.window.involves(back)
-            ? task.window.lane.slowSites().without(task.window.member, behind)
-            : null;
+    if (!task.window.involves(back)) {
+      back.removeIf(site -> !hasReported(site, returnedMs, live));
+      if (!back.isEmpty() && live.hasWatermark() && live.keepsUp(task.window.member)) {
+        ruleOut(task, back);
+      }
+      return;
+    }
+    EvaluationContext rest = task.window.lane.slowSites().without(task.window.member, behind);
     if (rest == null
         || rest.asOfMs() < returnedMs
         || !task.removed.isEmpty()

@@ -126,7 +126,7 @@ public class SentLogTest {
     IndexView view = new IndexView(Shards.of("+1"), KEYING, log.state.sent());
     for (int round = 1; round < 10; round++) {
       assertThat(view.follow(AWAY, 0)).isTrue();
-      view.keep(List.of("s0"));
+      view.keep(AWAY);
       log.apply(settled(1_000 * round));
     }
     IntStream.range(10, 13).forEach(round -> log.apply(settled(1_000 * round)));
@@ -152,7 +152,7 @@ public class SentLogTest {
     for (int round = 1; round < 10; round++) {
       view.follow(AWAY, 0);
       assertThat(chunksWith(view, "+1")).isEqualTo(first);
-      view.keep(List.of("s0"));
+      view.keep(AWAY);
       log.apply(settled(1_000 * round), block("s1", "+1", 1_000 * round));
     }
 
