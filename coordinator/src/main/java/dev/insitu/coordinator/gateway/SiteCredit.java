@@ -45,7 +45,7 @@ final class SiteCredit {
     return true;
   }
 
-  private boolean isLow() {
+  boolean isLow() {
     return left <= window / 2;
   }
 }

@@ -15,6 +15,7 @@ import java.util.Set;
  */
 public final class SiteDeadlines {
   private static final int LINE_BYTES_PER_MILLISECOND = 125;
+  private static final int BYTES_PER_STATEMENT = 16;
 
   /** However much is on a line, an answer is awaited no longer than this for it. */
   private static final long MOST_BUSY_MS = 4 * Timeouts.ALERT_DEADLINE_MS;
@@ -43,6 +44,9 @@ public final class SiteDeadlines {
 
   /** Until when the line to the site may be taken up by what it has been sent. */
   private long sendingUntilMs = Time.MIN_TIME;
+
+  /** Until when a report may be late because the site has had much to send. */
+  private long filledUntilMs = Time.MIN_TIME;
 
   /** How long the slowest line that is planned for takes for so many bytes. */
   public static long lineMs(int bytes) {
@@ -92,8 +96,19 @@ public final class SiteDeadlines {
   /** Allows the time that the slowest line which is planned for needs for a large message. */
   void onAnnouncement(int bytes, long nowMs) {
     busyUntilMs = nowMs + busyMs(bytes);
+    filledUntilMs = Math.max(filledUntilMs, busyUntilMs + Timeouts.ALERT_DEADLINE_MS / 2);
     reportDueMs = Math.max(reportDueMs, busyUntilMs);
     askedMs = askedMs == Time.MAX_TIME ? askedMs : Math.max(askedMs, busyUntilMs);
+  }
+
+  /** A site that takes a quarter of its line for them counts as filling it. */
+  void onStatements(int count, long nowMs) {
+    long filledMs = Math.max(filledUntilMs, nowMs) + 4 * lineMs(count * BYTES_PER_STATEMENT);
+    filledUntilMs = Math.max(filledUntilMs, Math.min(filledMs, nowMs + Timeouts.ALERT_DEADLINE_MS));
+  }
+
+  boolean mayFillLine(long nowMs) {
+    return nowMs < filledUntilMs;
   }
 
   /** A site that answers one request may not have got the next, so it stays due to answer that. */

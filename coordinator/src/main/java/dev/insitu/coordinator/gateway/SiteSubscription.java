@@ -78,6 +78,12 @@ final class SiteSubscription implements ListSender.Line {
   /** When the site's next beat was due, by the latest word of a follower. */
   private long followersBeatDueMs = Time.MIN_TIME;
 
+  /** When something last came straight from the leader. */
+  private long spokeMs = Time.MIN_TIME;
+
+  /** The last beat that it has been found to be {@linkplain #isHeldUp held up} with. */
+  long heldUpBeat = Long.MIN_VALUE;
+
   private List<Request> requests = new ArrayList<>();
   private long gatheringSinceMs;
   private long catalogSentMs = Time.MIN_TIME;
@@ -181,6 +187,28 @@ final class SiteSubscription implements ListSender.Line {
     return handsOver || isUnread || nowMs < sparedUntilMs || isDraining(nowMs);
   }
 
+  void onMessage(String from, String via, long nowMs) {
+    spokeMs = from.equals(leader) && via.equals(node) ? nowMs : spokeMs;
+  }
+
+  /** Whether it has lately been held up, and still flows. Its probes are then as late. */
+  boolean isLateOnItsLine(long beat, long withinMs, long nowMs) {
+    return heldUpBeat >= beat - 2 && nowMs - spokeMs <= withinMs;
+  }
+
+  /**
+   * Whether a report that is missing must be on its way. The link flows, so it is not lost, and it
+   * waits neither here, nor for credit, nor behind much else that the site has had to say.
+   */
+  boolean isHeldUp(long withinMs, long nowMs) {
+    return nowMs - spokeMs <= withinMs
+        && path.equals(node)
+        && closedBeat != Long.MIN_VALUE
+        && !credit.isLow()
+        && !deadlines.mayFillLine(nowMs)
+        && !isExcused(false, nowMs);
+  }
+
   /** Subscribes by these carriers and directly, unless the last try may still be answered. */
   void tryAllPaths(List<String> carriers, long slackMs, long nowMs) {
     if (nowMs - subscribedMs >= 2 * Timeouts.ROUND_TRIP_MS + slackMs
@@ -225,6 +253,7 @@ final class SiteSubscription implements ListSender.Line {
             || !from.equals(leader)
                 && (progress || reports.greeting() && reports.closedBeat() >= closedBeat);
     deadlines.onArrival();
+    deadlines.onStatements(reports.statements().size(), nowMs);
     if (confirmed && !confirms) {
       deadlines.measure(reports, progress, reports.closedBeat() > closedBeat, sinceBeatMs, nowMs);
     }
@@ -298,6 +327,7 @@ final class SiteSubscription implements ListSender.Line {
    */
   boolean onRestatements(String from, String via, Message.Restatements restated, long nowMs) {
     long next = restated.next();
+    deadlines.onStatements(restated.statements().size(), nowMs);
     if (next != cursor) {
       if (next > cursor
           && from.equals(leader)
@@ -365,6 +395,10 @@ final class SiteSubscription implements ListSender.Line {
 
   boolean isLeader(String member) {
     return leader.equals(member);
+  }
+
+  String leader() {
+    return leader;
   }
 
   boolean hasLeader() {

@@ -7,7 +7,6 @@ import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
-import dev.insitu.testing.KnownBug;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -16,14 +15,11 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** s0 answers probes at once, but all its other work is late. See journal/frontiers.md. */
 class SlowSiteTest {
-  private static final String CAUSE =
-      "The site believes that it is on time, and the delay could be the coordinator's.";
-
   private final Stage stage = new Stage(Stage.RULES);
   private final Set<Message> held = Collections.newSetFromMap(new IdentityHashMap<>());
 
@@ -35,28 +31,33 @@ class SlowSiteTest {
     assertThat(timeOtherMatches()).allMatch(tookMs -> tookMs <= 2_000);
   }
 
-  @Test
-  @ExpectedToFail(value = CAUSE, withExceptions = KnownBug.class)
-  void norDoesOneWhoseReportsAreHeldUpALittle() {
-    assertHeldReportsDelayNoOtherMatch(1_400);
-  }
-
-  @Test
-  @ExpectedToFail(value = CAUSE, withExceptions = KnownBug.class)
-  void norDoesOneWhoseReportsAreHeldUpForSeconds() {
-    assertHeldReportsDelayNoOtherMatch(2_500);
-  }
-
-  @Test
-  @ExpectedToFail(value = CAUSE, withExceptions = KnownBug.class)
-  void norDoesOneWhoseReportsHaveNearlyStalled() {
-    assertHeldReportsDelayNoOtherMatch(4_500);
-  }
-
-  private void assertHeldReportsDelayNoOtherMatch(long lateMs) {
+  @ParameterizedTest
+  @ValueSource(longs = {1_400, 2_500, 4_500})
+  void norDoesOneWhoseReportsAreHeldUp(long lateMs) {
     slowDown(lateMs, 8_000);
-    List<Long> tookMs = timeOtherMatches();
-    KnownBug.breaks(() -> assertThat(tookMs).allMatch(ms -> ms <= 2_000));
+    assertThat(timeOtherMatches()).allMatch(tookMs -> tookMs <= 2_000);
+  }
+
+  /** The queue grows by so many milliseconds a second, and holds the answers to probes too. */
+  @ParameterizedTest
+  @CsvSource({"700, 100000", "1400, 100000", "3500, 250"})
+  void norDoesAQueueOnItsLineAndItsOwnMatchesGetVerdicts(long mostMs, long growthMs) {
+    stage.pass(2_010);
+    long startMs = stage.world.timeline.nowMs();
+    for (Machine member : stage.world.sites.get("s0")) {
+      for (Machine to : stage.world.coordinators) {
+        stage.world.fabric.loseBetween(
+            member.name,
+            to.name,
+            message -> {
+              long grownMs = (stage.world.timeline.nowMs() - startMs) * growthMs / 1_000;
+              return hold(member, to, message, Math.min(mostMs, 1 + grownMs));
+            });
+      }
+    }
+    stage.pass(3_000);
+
+    assertThat(timeOtherMatches()).allMatch(tookMs -> tookMs <= 2_000);
   }
 
   private List<Long> timeOtherMatches() {
@@ -157,15 +158,22 @@ class SlowSiteTest {
             member.name,
             to.name,
             message ->
-                hold(member, to, message, Math.min(lateMs, endMs - stage.world.timeline.nowMs())));
+                isWork(contentOf(message))
+                    && hold(
+                        member,
+                        to,
+                        message,
+                        Math.min(lateMs, endMs - stage.world.timeline.nowMs())));
       }
     }
   }
 
+  private static boolean isWork(Message content) {
+    return content instanceof Message.Reports || content instanceof Message.Restatements;
+  }
+
   private boolean hold(Machine from, Machine to, Message message, long forMs) {
-    Message content = contentOf(message);
-    boolean isWork = content instanceof Message.Reports || content instanceof Message.Restatements;
-    if (held.remove(message) || forMs <= 0 || !isWork) {
+    if (held.remove(message) || forMs <= 0) {
       return false;
     }
     held.add(message);
