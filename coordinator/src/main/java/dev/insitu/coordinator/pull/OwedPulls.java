@@ -33,6 +33,8 @@ final class OwedPulls {
   /** Forgets the sites that have answered the last round, unless their answer was of no use. */
   void settle(RequestRound last, KeyState state, LaneRule rule, EvaluationContext context) {
     Map<Span, Map<SiteId, Steps>> ceilings = new HashMap<>(0);
+    // A pull may have gone to every site, and they nearly all owe the same one.
+    Map<Span, Set<SiteId>> holders = new HashMap<>(0);
     debts
         .entrySet()
         .removeIf(
@@ -41,11 +43,11 @@ final class OwedPulls {
               return !last.awaits(debt.getKey())
                   && (plan.level() > WeightLevel.NONE
                       || plan.asksNeeds()
-                      || !ceilings
+                      || !holders
                           .computeIfAbsent(
                               plan.events(),
-                              span -> KeySnapshot.ceilings(state, rule, span, context))
-                          .containsKey(debt.getKey()));
+                              span -> KeySnapshot.ceilings(state, rule, span, context).keySet())
+                          .contains(debt.getKey()));
             });
   }
 

@@ -7,14 +7,17 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A hash table of packed keys. Most are short, and lie side by side in one array, so that the
  * collector has neither objects to copy nor references to track for them.
  *
- * <p>A slot has the key's hash in its high half. The low half is 0 if the slot is free, the offset
- * of a short key's bytes, which follow their length, or the complement of a long key's index.
+ * <p>A slot has the key's hash in its high half, but for one bit that tells whether the key is
+ * notable. So a scan for those, which each risen allowance calls for, reads no other key. The low
+ * half is 0 if the slot is free, the offset of a short key's bytes, which follow their length, or
+ * the complement of a long key's index.
  */
 final class PackedPart {
   private static final int LONGEST_SHORT = 255;
@@ -22,6 +25,8 @@ final class PackedPart {
   // A key's slot and its share of the free ones; and for a long key its array's header too.
   private static final int SLOT_BYTES = 12;
   private static final int ARRAY_BYTES = 24;
+
+  private static final long NOTABLE = 1L << Integer.SIZE;
 
   private static final int LEAST_SLOTS = 4;
   private static final double FULLEST = 0.8;
@@ -57,13 +62,13 @@ final class PackedPart {
 
   /** Reads where the key's search begins. The result means nothing. */
   int touchSlot(KeyName name) {
-    return (int) slots[homeOf(name.hash)];
+    return (int) slots[homeOf(hashOf(name))];
   }
 
   /** The same for the bytes of the key if it has its first slot, and else for the free room. */
   int touchBytes(KeyName name) {
-    long slot = slots[homeOf(name.hash)];
-    int place = hashOf(slot) == name.hash ? (int) slot : usedBytes;
+    long slot = slots[homeOf(hashOf(name))];
+    int place = hashOf(slot) == hashOf(name) ? (int) slot : usedBytes;
     return place < 0 ? longs.get(~place).length : place < shorts.length ? shorts[place] : 0;
   }
 
@@ -73,7 +78,8 @@ final class PackedPart {
       resize(LEAST_SLOTS + (int) (GROWTH * slots.length));
     }
     int place = packed.length > LONGEST_SHORT ? addLong(packed) : addShort(packed);
-    insert((long) name.hash << Integer.SIZE | Integer.toUnsignedLong(place));
+    long mark = (flagsAt(place) & KeyStateCodec.NOTABLE) != 0 ? NOTABLE : 0;
+    insert((long) hashOf(name) << Integer.SIZE | mark | Integer.toUnsignedLong(place));
     size++;
   }
 
@@ -103,8 +109,11 @@ final class PackedPart {
 
   /** Visits the keys whose flags pass a test. The visitor must not change the table. */
   void forEach(IntPredicate flags, Consumer<byte[]> visitor) {
+    boolean wantsOthers =
+        IntStream.range(0, 1 << Byte.SIZE).anyMatch(it -> flags.test(it & ~KeyStateCodec.NOTABLE));
+    long wanted = wantsOthers ? -1 : NOTABLE;
     for (long slot : slots) {
-      if (slot != 0 && flags.test(flagsAt((int) slot))) {
+      if ((slot & wanted) != 0 && flags.test(flagsAt((int) slot))) {
         visitor.accept(bytesAt((int) slot));
       }
     }
@@ -115,8 +124,8 @@ final class PackedPart {
   }
 
   private int slotOf(KeyName name) {
-    for (int slot = homeOf(name.hash); slots[slot] != 0; slot = after(slot)) {
-      if (hashOf(slots[slot]) == name.hash && startsWith((int) slots[slot], name.prefix)) {
+    for (int slot = homeOf(hashOf(name)); slots[slot] != 0; slot = after(slot)) {
+      if (hashOf(slots[slot]) == hashOf(name) && startsWith((int) slots[slot], name.prefix)) {
         return slot;
       }
     }
@@ -142,7 +151,11 @@ final class PackedPart {
   }
 
   private static int hashOf(long slot) {
-    return (int) (slot >>> Integer.SIZE);
+    return (int) ((slot & ~NOTABLE) >>> Integer.SIZE);
+  }
+
+  private static int hashOf(KeyName name) {
+    return name.hash & ~1;
   }
 
   private boolean startsWith(int place, byte[] prefix) {
