@@ -1,5 +1,6 @@
 package dev.insitu.alertlog;
 
+import dev.insitu.alertlog.change.ConnectorRows;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
 import dev.insitu.alertlog.catalog.CatalogState;
@@ -100,6 +101,7 @@ public final class AlertLogStateMachine {
   private final WebhookHandler webhook;
   private final AuditTrail audit;
   private final TokenFacts tokens;
+  private final ConnectorRows connectors;
   private final ChangeHandler changes;
 
   private volatile long appliedIndex;
@@ -133,6 +135,7 @@ public final class AlertLogStateMachine {
     webhook = add(new WebhookHandler(maps));
     audit = add(new AuditTrail(store));
     tokens = add(new TokenFacts(maps));
+    connectors = add(new ConnectorRows(maps));
     changes = add(new ChangeHandler(store, router));
     add(new SiteHandler(topology, records, sites, settled, gaps, rules));
     add(new SettleHandler(settled, sent.format8(), gaps, rules, handlers));
@@ -300,6 +303,10 @@ public final class AlertLogStateMachine {
 
   public TokenFacts tokens() {
     return tokens;
+  }
+
+  public ConnectorRows connectors() {
+    return connectors;
   }
 
   // Streams and rules.

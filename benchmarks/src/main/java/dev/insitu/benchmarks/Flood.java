@@ -169,7 +169,7 @@ public final class Flood implements Callable<Integer> {
   }
 
   private boolean isReady() {
-    return exchange("GET /ready HTTP/1.1\r\n", new byte[0]) == 200;
+    return exchange("GET /ready HTTP/1.1\r\nHost: node\r\n", new byte[0]) == 200;
   }
 
   /**
@@ -204,7 +204,7 @@ public final class Flood implements Callable<Integer> {
 
   private int post(Body body) {
     String head =
-        ("POST " + Sender.PATH + " HTTP/1.1\r\nAuthorization: Bearer " + token)
+        ("POST " + Sender.PATH + " HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer " + token)
             + ("\r\nContent-Type: " + (ndjson ? "application/x-ndjson" : "text/csv"))
             + ("\r\nIdempotency-Key: " + run + "-" + body.number() + "\r\n");
     return exchange(head, body.bytes());

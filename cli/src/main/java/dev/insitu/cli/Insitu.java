@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import dev.insitu.cli.operations.ConnectorsCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
@@ -80,6 +81,7 @@ import picocli.CommandLine.ScopeType;
       ReplaceCommand.class,
       CertsCommand.class,
       UpgradeCommand.class,
+      ConnectorsCommand.class,
       BackupCommand.class,
       RestoreCommand.class,
       ForceVoteCommand.class,

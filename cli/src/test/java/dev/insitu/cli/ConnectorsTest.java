@@ -1,5 +1,7 @@
 package dev.insitu.cli;
 
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static dev.insitu.cli.Caller.JSON;
 import static dev.insitu.cli.Caller.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -214,13 +216,17 @@ class ConnectorsTest {
 
   private void checkWebhook(Receiver receiver, List<JsonNode> alerts) throws Exception {
     await(() -> receiver.accepted.stream().distinct().count() >= alerts.size());
-    assertThat(receiver.accepted.stream().distinct().map(event -> event.get("data")))
-        .isEqualTo(alerts);
+    assertThat(byKey(receiver.accepted.stream().distinct().map(event -> event.get("data"))))
+        .isEqualTo(byKey(alerts.stream()));
     for (JsonNode event : receiver.accepted) {
       assertThat(event.get("id")).isEqualTo(event.at("/data/id"));
       assertThat(event.get("specversion").asText()).isEqualTo("1.0");
     }
     System.err.printf("%d posts accepted%n", receiver.accepted.size());
+  }
+
+  private static Map<String, List<JsonNode>> byKey(Stream<JsonNode> records) {
+    return records.collect(Collectors.groupingBy(record -> record.path("key").asText()));
   }
 
   /** The lag of a connector that noted no progress would only grow. */

@@ -50,4 +50,7 @@ public interface Connector {
    * throws, it is called again.
    */
   void work(Assignment assignment) throws IOException, ExecutionException, InterruptedException;
+
+  /** Frees what it has kept between its turns, after the last. */
+  default void close() {}
 }

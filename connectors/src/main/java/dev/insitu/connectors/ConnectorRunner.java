@@ -1,5 +1,14 @@
 package dev.insitu.connectors;
 
+import java.util.function.Function;
+import java.util.Collection;
+import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
+import java.util.ArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.Map;
 import dev.insitu.api.health.LagText;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.proto.ConnectorNames;
@@ -29,11 +38,16 @@ public final class ConnectorRunner implements AutoCloseable {
 
   private final BooleanSupplier onDuty;
   private final LongSupplier clusterMs;
-  private final List<Worker> workers;
+
+  /** By what each was made from. It is replaced, and never changed. */
+  private volatile Map<Object, Worker> workers = Map.of();
+
+  /** Those that have been told to stop, and may still be in a call. */
+  private final Set<Worker> ending = ConcurrentHashMap.newKeySet();
+
   private final Counter records;
   private final Counter failures;
   private final Counter deadLetters;
-  private final List<Thread> threads;
   private volatile boolean closed;
 
   public ConnectorRunner(
@@ -47,20 +61,37 @@ public final class ConnectorRunner implements AutoCloseable {
     failures = counter("insitu_connector_failures_total", "Tries that failed", metrics);
     deadLetters =
         counter("insitu_connector_dead_letters_total", "Records that could not be saved", metrics);
-    workers = connectors.stream().map(Worker::new).toList();
     GaugeWithCallback.builder()
         .name("insitu_connector_lag_seconds")
         .help(
             "For how long a record may have been waiting for a connector; 0 if another node runs it")
         .labelNames("connector")
         .callback(
-            series -> workers.forEach(it -> series.call(it.lagMs() / 1e3, it.connector.name())))
+            series -> workers.values().forEach(it -> series.call(it.lagMs() / 1e3, it.connector.name())))
         .register(metrics);
-    threads = workers.stream().map(each -> new Thread(each, each.connector.name())).toList();
-    for (Thread thread : threads) {
-      thread.setDaemon(true);
-      thread.start();
+    follow(connectors, Function.identity());
+  }
+
+  /**
+   * Runs one connector for each of these from now on. One that equals an earlier one goes on
+   * undisturbed, and one that replaces another waits for that to finish its call.
+   */
+  public synchronized <S> void follow(Collection<S> wanted, Function<S, Connector> maker) {
+    if (closed) {
+      return;
     }
+    workers.forEach(
+        (source, worker) -> {
+          if (!wanted.contains(source)) {
+            worker.stop();
+          }
+        });
+    Map<Object, Worker> next = new LinkedHashMap<>();
+    for (S source : wanted) {
+      Worker running = workers.get(source);
+      next.put(source, running != null ? running : new Worker(maker.apply(source)).start());
+    }
+    workers = next;
   }
 
   private static Counter counter(String name, String help, PrometheusRegistry metrics) {
@@ -77,7 +108,7 @@ public final class ConnectorRunner implements AutoCloseable {
    * the log has those.
    */
   public Optional<String> warning() {
-    return workers.stream()
+    return workers.values().stream()
         .flatMap(Worker::warnings)
         .reduce((first, second) -> first + "; " + second);
   }
@@ -86,7 +117,7 @@ public final class ConnectorRunner implements AutoCloseable {
   public ConnectorNames names() {
     return ConnectorNames.newBuilder()
         .addAllHashes(
-            workers.stream()
+            workers.values().stream()
                 .map(it -> it.connector.name().hashCode())
                 .sorted()
                 .limit(MOST_COMPARED)
@@ -95,9 +126,9 @@ public final class ConnectorRunner implements AutoCloseable {
   }
 
   @Override
-  public void close() {
+  public synchronized void close() {
     closed = true;
-    threads.forEach(Thread::interrupt);
+    Stream.concat(workers.values().stream(), ending.stream()).forEach(it -> it.thread.interrupt());
   }
 
   /** Something that the operator should hear of, and when it last happened. */
@@ -105,6 +136,9 @@ public final class ConnectorRunner implements AutoCloseable {
 
   private final class Worker implements Runnable, Connector.Assignment {
     private final Connector connector;
+    private final Thread thread;
+    private final List<Worker> predecessors;
+    private final CountDownLatch stopped = new CountDownLatch(1);
     private long pauseMs = Connector.POLL_MS;
 
     /** Why the last try failed, so that the log says it only once. */
@@ -125,12 +159,30 @@ public final class ConnectorRunner implements AutoCloseable {
       records.initLabelValues(connector.name());
       failures.initLabelValues(connector.name());
       deadLetters.initLabelValues(connector.name());
+      predecessors = new ArrayList<>(ending);
+      predecessors.removeIf(other -> !other.connector.name().equals(connector.name()));
+      thread = new Thread(this, connector.name());
+    }
+
+    Worker start() {
+      thread.setDaemon(true);
+      thread.start();
+      return this;
+    }
+
+    void stop() {
+      ending.add(this);
+      stopped.countDown();
     }
 
     @Override
     public void run() {
       try {
-        while (!closed) {
+        for (Worker earlier : predecessors) {
+          earlier.thread.join(Connector.TIMEOUT_MS);
+        }
+        predecessors.clear();
+        while (!closed && stopped.getCount() > 0) {
           if (lasts()) {
             reachedMs = Math.min(reachedMs, clusterMs.getAsLong());
             work();
@@ -138,10 +190,13 @@ public final class ConnectorRunner implements AutoCloseable {
             reachedMs = Time.MAX_TIME;
             pauseMs = Connector.POLL_MS;
           }
-          Thread.sleep(pauseMs);
+          var unused = stopped.await(pauseMs, TimeUnit.MILLISECONDS);
         }
-      } catch (InterruptedException stopped) {
+      } catch (InterruptedException closing) {
         Thread.currentThread().interrupt();
+      } finally {
+        ending.remove(this);
+        connector.close();
       }
     }
 
@@ -221,7 +276,7 @@ public final class ConnectorRunner implements AutoCloseable {
 
     @Override
     public boolean lasts() {
-      return !closed && onDuty.getAsBoolean();
+      return !closed && stopped.getCount() > 0 && onDuty.getAsBoolean();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import java.util.Set;
 import dev.insitu.host.config.KafkaSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +42,9 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
           "group.protocol", "classic",
           "auto.offset.reset", "none");
 
+  /** What the operator has set for Java stays as it is. */
+  private static final Set<String> OPERATORS_PROPERTIES = Set.copyOf(System.getProperties().stringPropertyNames());
+
   /** How long one broker may keep the partitions of the others waiting. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
 
@@ -66,7 +70,7 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
 
   /**
    * Kafka's client uses only the addresses and files that a system property lists, for the sake of
-   * servers that take its settings from strangers. Ours come from the node's own file.
+   * servers that take its settings from strangers. Ours come from an administrator, and only a node's own file can name its files.
    */
   private static void allowForOAuth(KafkaSettings settings, String suffix, String property) {
     String named =
@@ -75,8 +79,9 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
                 it -> it.getKey().startsWith("sasl.oauthbearer.") && it.getKey().endsWith(suffix))
             .map(Map.Entry::getValue)
             .collect(Collectors.joining(","));
-    if (!named.isEmpty()) {
-      System.getProperties().putIfAbsent(property, named);
+    if (!named.isEmpty() && !OPERATORS_PROPERTIES.contains(property)) {
+      System.getProperties()
+          .merge(property, named, (old, same) -> ("," + old + ",").contains("," + named + ",") ? old : old + "," + named);
     }
   }
 

@@ -29,7 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Posts the records of the alert log as CloudEvents, in order and each until it is accepted. After
+ * Posts the records of the alert log as CloudEvents, those of each key in order, and each until it is accepted. After
  * a failover the last few may come again, with the same ids. A record that the receiver has got
  * several times, and has each time found fault with, is set aside. It is still posted until it is
  * accepted, but later ones no longer wait for it.
@@ -83,9 +83,10 @@ public final class Webhook implements Connector {
   private final CoordinatorApi coordinator;
   private final Progress progress;
   private final RefusedRepeats repeats;
-  private final long setAtMonotonicMs;
+  private final long setAtMs;
   private final RecordJson json;
   private final WebhookClient client;
+  private final PostsAhead ahead;
 
   /** Outlives an assignment, so that a retry repeats only the record that failed. */
   private long offset;
@@ -119,19 +120,28 @@ public final class Webhook implements Connector {
   private long retryAsideMs = Time.MIN_TIME;
 
   /**
+   * @param setAtMs the cluster time at which it was first set
    * @param progressByName gives what is kept under a name. No webhook's own name has a colon.
    */
   public Webhook(
       WebhookSettings settings,
+      long setAtMs,
       CoordinatorApi coordinator,
       Function<String, Progress> progressByName) {
     this.settings = settings;
     this.coordinator = coordinator;
     this.progress = progressByName.apply(settings.name());
     this.repeats = new RefusedRepeats(progressByName.apply("repeats:" + settings.name()));
-    this.setAtMonotonicMs = coordinator.monotonicMs();
+    this.setAtMs = setAtMs;
     this.client = new WebhookClient(settings);
     this.json = new RecordJson(coordinator);
+    this.ahead = new PostsAhead(coordinator, settings, this::post);
+  }
+
+  @Override
+  public void close() {
+    ahead.close();
+    client.close();
   }
 
   @Override
@@ -208,18 +218,13 @@ public final class Webhook implements Connector {
   }
 
   /**
-   * A webhook was set when its node started. But 0.7.0 notes nothing of one that has yet to deliver
+   * 0.7.0 notes nothing of one that has yet to deliver
    * a record, so only from level 15 on does the lack of a note show that one is new.
    */
-  private long startOffset() throws IOException, ExecutionException, InterruptedException {
+  private long startOffset() throws ExecutionException, InterruptedException {
     if (settings.fromOldest() || coordinator.featureLevel().compareTo(FeatureLevel.V15) < 0) {
       return coordinator.firstOffset();
     }
-    long nowMs =
-        coordinator
-            .coordinatorsTimeMs()
-            .orElseThrow(() -> new IOException("cluster time is not known yet"));
-    long setAtMs = nowMs - (coordinator.monotonicMs() - setAtMonotonicMs);
     return AlertTail.firstRaisedAfter(coordinator, setAtMs, coordinator.nextOffset());
   }
 
@@ -258,13 +263,12 @@ public final class Webhook implements Connector {
     while (true) {
       long unansweredBefore = unanswered;
       unanswered = item.offset();
-      int status = post(item);
-      // A gateway may give up on a receiver that goes on to take the record.
-      unanswered =
-          status == BAD_GATEWAY || status == GATEWAY_TIMEOUT ? unanswered : unansweredBefore;
+      int status = ahead.post(item, MOST_UNNOTED - unnoted - beingNoted);
+      unanswered = isFromAGateway(status) || ahead.mayHaveArrived(item.offset()) ? unanswered : unansweredBefore;
       refusals = REFUSALS.contains(status) ? refusals + 1 : 0;
       if (isAccepted(status)) {
-        repeatsUntil = 0;
+        // Another node may have posted later alerts ahead of this one, but no record ahead of a gap.
+        repeatsUntil = item.record() instanceof Command.Alert && repeatsLeft-- > 0 ? repeatsUntil : 0;
         unnoted++;
         return true;
       }
@@ -345,8 +349,13 @@ public final class Webhook implements Connector {
   }
 
   /** A 409 may mean "I have it", but just as well "not now". */
-  private static boolean isAccepted(int status) {
+  static boolean isAccepted(int status) {
     return status / 100 == 2;
+  }
+
+  /** A gateway may give up on a receiver that goes on to take the record. */
+  static boolean isFromAGateway(int status) {
+    return status == BAD_GATEWAY || status == GATEWAY_TIMEOUT;
   }
 
   /** Receivers drop an id that they have seen, so a revision can't have just its alert's. */

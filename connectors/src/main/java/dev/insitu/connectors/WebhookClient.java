@@ -1,5 +1,14 @@
 package dev.insitu.connectors;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.security.GeneralSecurityException;
+import javax.net.ssl.SSLContext;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
+import org.apache.hc.core5.io.CloseMode;
+import org.apache.hc.core5.ssl.SSLContexts;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.host.config.WebhookSettings;
@@ -31,7 +40,7 @@ import org.apache.hc.core5.io.Closer;
 import org.apache.hc.core5.net.URIAuthority;
 import org.apache.hc.core5.util.TimeValue;
 
-/** Posts CloudEvents to one receiver, and tells the status of each answer. */
+/** Posts CloudEvents to one receiver, and tells the status of each answer. Safe for concurrent use. */
 final class WebhookClient {
   private static final ContentType CLOUD_EVENT =
       ContentType.create("application/cloudevents+json", StandardCharsets.UTF_8);
@@ -47,39 +56,65 @@ final class WebhookClient {
   private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
 
   private final WebhookSettings settings;
-  private final CloseableHttpClient http =
-      HttpClients.custom()
-          .useSystemProperties()
-          .setConnectionManager(
+  private final PoolingHttpClientConnectionManager pool;
+  private final CloseableHttpClient http;
+  private final AtomicLong resumeNanos = new AtomicLong(System.nanoTime());
+
+  WebhookClient(WebhookSettings settings) {
+    this.settings = settings;
+    PoolingHttpClientConnectionManagerBuilder connections =
               PoolingHttpClientConnectionManagerBuilder.create()
                   .useSystemProperties()
+                  // One more is for the records that are set aside.
+                  .setMaxConnPerRoute(settings.mostAtOnce() + 1)
+                  .setMaxConnTotal(settings.mostAtOnce() + 1)
                   .setConnectionFactory(
                       ManagedHttpClientConnectionFactory.builder()
                           .http1Config(HEAD_LIMITS)
                           .incomingContentLengthStrategy(WebhookClient::bodyLength)
-                          .build())
-                  .build())
+                          .build());
+    if (settings.authority().isPresent()) {
+      connections.setTlsSocketStrategy(new DefaultClientTlsStrategy(trusting(settings)));
+    }
+    pool = connections.build();
+    http =
+      HttpClients.custom()
+          .useSystemProperties()
+          .setConnectionManager(pool)
           .setDefaultRequestConfig(RequestConfig.custom().setAuthenticationEnabled(false).build())
           .disableAutomaticRetries()
           .disableRedirectHandling()
           .disableCookieManagement()
           .disableContentCompression()
           .build();
+  }
 
-  private long resumeNanos = System.nanoTime();
+  private static SSLContext trusting(WebhookSettings settings) {
+    try {
+      KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+      authorities.load(null, null);
+      for (Certificate certificate : settings.trusted()) {
+        authorities.setCertificateEntry("authority " + authorities.size(), certificate);
+      }
+      return SSLContexts.custom().loadTrustMaterial(authorities, null).build();
+    } catch (IOException | GeneralSecurityException checkedWhenSet) {
+      throw new IllegalArgumentException(settings + " has no usable authority", checkedWhenSet);
+    }
+  }
 
-  WebhookClient(WebhookSettings settings) {
-    this.settings = settings;
+  void close() {
+    http.close(CloseMode.GRACEFUL);
   }
 
   int post(String event) throws IOException {
-    if (System.nanoTime() - resumeNanos < 0) {
+    if (System.nanoTime() - resumeNanos.get() < 0) {
       throw new IOException(settings + " has asked for a pause with Retry-After");
     }
     try {
       return postOnce(event);
     } catch (NoHttpResponseException | SocketException closed) {
       // A receiver may close an idle connection at any time, which is no failure of its own.
+      pool.closeIdle(TimeValue.ZERO_MILLISECONDS);
       return postOnce(event);
     }
   }
@@ -112,8 +147,8 @@ final class WebhookClient {
         || answer.getCode() == HttpStatus.SC_SERVICE_UNAVAILABLE) {
       long askedMs =
           RETRY_AFTER.getRetryInterval(answer, 1, HttpClientContext.create()).toMilliseconds();
-      resumeNanos =
-          System.nanoTime() + MILLISECONDS.toNanos(Math.min(askedMs, LONGEST_PAUSE.toMillis()));
+      resumeNanos.accumulateAndGet(
+          System.nanoTime() + MILLISECONDS.toNanos(Math.min(askedMs, LONGEST_PAUSE.toMillis())), Math::max);
     }
     return answer.getCode();
   }

@@ -339,6 +339,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
     return new Webhook(
         new WebhookSettings(url, Optional.empty(), "", choice, fromOldest),
+100 + coordinator.monotonicMs - startMs,
         log(),
         name -> name.isEmpty() ? this : keptRepeats);
   }
@@ -354,7 +355,6 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
           return switch (method.getName()) {
             case "firstOffset" -> firstOffset;
             case "featureLevel" -> level;
-            case "coordinatorsTimeMs" -> OptionalLong.of(100 + coordinator.monotonicMs - startMs);
             default -> TrimmedFetches.call(coordinator, method, arguments);
           };
         });

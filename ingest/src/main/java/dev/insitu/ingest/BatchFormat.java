@@ -17,6 +17,8 @@ import java.util.function.Consumer;
 /** The forms in which a batch of events may be sent. */
 public enum BatchFormat {
   NDJSON("application/x-ndjson"),
+  /** An array of objects, or else lines of them, which many senders call plain JSON. */
+  JSON("application/json"),
   CSV("text/csv");
 
   private static final char BYTE_ORDER_MARK = 0xfeff;
@@ -31,11 +33,8 @@ public enum BatchFormat {
     this.mediaType = mediaType;
   }
 
-  /** Many senders call lines of objects plain JSON. */
   public static Optional<BatchFormat> of(String mediaType) {
-    return mediaType.equals("application/json")
-        ? Optional.of(NDJSON)
-        : Arrays.stream(values()).filter(format -> format.mediaType.equals(mediaType)).findFirst();
+    return Arrays.stream(values()).filter(format -> format.mediaType.equals(mediaType)).findFirst();
   }
 
   public String mediaType() {
@@ -54,6 +53,7 @@ public enum BatchFormat {
         events -> {
           switch (this) {
             case NDJSON -> new JsonDecoder(events).decodeLines(text(body, intake));
+            case JSON -> new JsonDecoder(events).decodeArrayOrLines(text(body, intake));
             case CSV -> new CsvDecoder(events).decode(text(body, intake));
           }
         });

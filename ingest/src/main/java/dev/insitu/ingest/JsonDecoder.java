@@ -26,6 +26,50 @@ final class JsonDecoder {
     this.events = events;
   }
 
+  /** An item of an array has its number in place of a line. A malformed array has no good item. */
+  void decodeArrayOrLines(String text) {
+    if (!text.stripLeading().startsWith("[")) {
+      decodeLines(text);
+      return;
+    }
+    try (JsonParser json = JsonCells.FACTORY.createParser(text)) {
+      json.nextToken();
+      for (int item = 1; ; item++) {
+        events.moveTo(item);
+        if (json.nextToken() == JsonToken.END_ARRAY) {
+          break;
+        }
+        decodeItem(json);
+      }
+      if (json.nextToken() != null) {
+        throw events.bad("nothing may follow the array");
+      }
+    } catch (IOException malformed) {
+      throw events.bad(JsonCells.explain(malformed));
+    }
+  }
+
+  private void decodeItem(JsonParser json) throws IOException {
+    try {
+      if (json.currentToken() != JsonToken.START_OBJECT) {
+        throw events.bad("each item of the array must be one JSON object");
+      }
+      readFields(json);
+      events.endEvent();
+    } catch (BadBatch | BadValue bad) {
+      events.reject(bad);
+      while (json.getParsingContext().getNestingDepth() > 1) {
+        json.nextToken();
+      }
+    }
+  }
+
+  private void readFields(JsonParser json) throws IOException {
+    for (int position = 0; nextField(json, position); position++) {
+      readField(json, fields.get(position).column());
+    }
+  }
+
   /** Reads one object from each line that is not blank. An unknown field is an error. */
   void decodeLines(String text) {
     int line = 0;
@@ -63,9 +107,7 @@ final class JsonDecoder {
     if (json.nextToken() != JsonToken.START_OBJECT) {
       throw events.bad("each line must be one JSON object");
     }
-    for (int position = 0; nextField(json, position); position++) {
-      readField(json, fields.get(position).column());
-    }
+    readFields(json);
     int after = origin + (int) json.currentLocation().getCharOffset();
     if (after > end) {
       throw events.bad("malformed JSON: the line ends before its object does");

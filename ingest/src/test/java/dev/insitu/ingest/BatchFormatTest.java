@@ -69,6 +69,16 @@ class BatchFormatTest {
   }
 
   @Test
+  void plainJsonIsLinesOrAnArrayWhoseItemsAreCounted() {
+    List<Event> two = decode(NDJSON, OBJECT + OBJECT);
+    assertThat(decode(BatchFormat.JSON, OBJECT + OBJECT)).isEqualTo(two);
+    assertThat(decode(BatchFormat.JSON, " [" + OBJECT + "," + OBJECT.replace(",", ",\n") + "]\n")).isEqualTo(two);
+    assertRefused(BatchFormat.JSON, "[" + OBJECT.strip() + ",5]", 2, "each item");
+    assertRefused(BatchFormat.JSON, "[" + OBJECT + "," + OBJECT, 3, "malformed");
+    assertRefused(BatchFormat.JSON, "[" + OBJECT + "][]", 2, "nothing may follow");
+  }
+
+  @Test
   void readsCsv() {
     String body =
         "\ufeffcell,time,who,odd,land,cost\r\n"

@@ -56,8 +56,17 @@ class SkippedRowsTest {
     return ((format == BatchFormat.CSV ? HEADER : "\n") + rows).getBytes(ISO_8859_1);
   }
 
+  @Test
+  void aBadItemOfAnArraySpoilsNoOther() {
+    byte[] body = "[{\"n\":[1,{}],\"t\":\"a\"},{\"n\":1},[[2]],{\"x\":{},\"n\":2},{},7,{\"n\":3}]".getBytes(ISO_8859_1);
+    RowNotes.Builder notes = new RowNotes.Builder(SKIPPING);
+
+    assertThat(BatchFormat.JSON.decode(body, SKIPPING, notes)).hasSize(2);
+    assertThat(notes.build().rejected().rows()).map(Rejections.Row::line).containsExactly(1L, 3L, 4L, 5L, 6L);
+  }
+
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(names = {"NDJSON", "CSV"})
   void eachRowFaresAsItWouldAlone(BatchFormat format) {
     List<String> choices = format == BatchFormat.CSV ? CSV_ROWS : JSON_ROWS;
     Random random = new Random(1);

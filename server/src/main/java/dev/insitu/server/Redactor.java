@@ -1,5 +1,7 @@
 package dev.insitu.server;
 
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
@@ -31,6 +33,9 @@ public final class Redactor extends OutputStream {
   private static final Pattern PLACE_OR_NUMBER =
       Pattern.compile("\\b((?:offset|entry|after event) [0-9]+(?: to [0-9]+)?)|" + NUMBER);
 
+  /** The secrets that this process has learned since its start. */
+  private static final Set<String> LEARNED = ConcurrentHashMap.newKeySet();
+
   private final PrintStream target;
   private final List<String> secrets;
   private final ByteArrayOutputStream line = new ByteArrayOutputStream();
@@ -43,6 +48,11 @@ public final class Redactor extends OutputStream {
   /** A stream that passes whole lines on, without these secrets or anything that looks like one. */
   public static PrintStream around(PrintStream target, List<String> secrets) {
     return new PrintStream(new Redactor(target, secrets), false, UTF_8);
+  }
+
+  /** Hides one more secret from now on. */
+  public static void hide(String secret) {
+    LEARNED.add(secret);
   }
 
   /** The end of an overlong line is dropped, as a secret might straddle a cut. */
@@ -59,6 +69,9 @@ public final class Redactor extends OutputStream {
   private String redact(String text) {
     String rest = text;
     for (String secret : secrets) {
+      rest = rest.replace(secret, HIDDEN);
+    }
+    for (String secret : LEARNED) {
       rest = rest.replace(secret, HIDDEN);
     }
     rest = MAILBOX.matcher(TOKEN.matcher(rest).replaceAll(HIDDEN)).replaceAll(HIDDEN);

@@ -152,7 +152,7 @@ public final class HealthCollector {
     return new Group(name, role, nodes.stream().map(it -> checkConnectors(it, nodes)).toList());
   }
 
-  /** Only a group's leader runs connectors, and it can't know of those that its own file lacks. */
+  /** Only a group's leader runs connectors, and it can't know of those that it lacks. */
   private static NodeStatus checkConnectors(NodeStatus status, List<NodeStatus> group) {
     if (!status.build().hasConnectors() || !status.detail().isEmpty()) {
       return status;
@@ -161,7 +161,7 @@ public final class HealthCollector {
     for (NodeStatus other : group) {
       if (!own.containsAll(other.build().getConnectors().getHashesList())) {
         String detail =
-            "its node.json lacks a connector that %s has, which stops while this node leads"
+            "it lacks a connector that %s has, which stops while this node leads"
                 .formatted(other.node());
         return new NodeStatus(status.node(), status.state(), detail, status.note(), status.build());
       }

@@ -1,5 +1,6 @@
 package dev.insitu.api.http;
 
+import io.netty.handler.codec.http.HttpResponseStatus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -196,7 +197,17 @@ final class Exchange {
     CompletableFuture<Reply> reply =
         ifStillAdmitted(match, completedFuture(request)).thenCompose(handler::handle);
     return head.method().equals(HttpMethod.GET)
-        ? ifStillAdmitted(match, reply).thenApply(it -> endingWithItsToken(match, it))
+        ? (reply.isDone() ? reply : ifStillAdmitted(match, reply))
+            .thenApply(it -> endingWithItsToken(match, unlessKnown(it, request)))
+        : reply;
+  }
+
+  /** A client that names the answer's ETag in If-None-Match has it already. */
+  private static Reply unlessKnown(Reply reply, Request request) {
+    return reply instanceof Reply.Whole whole
+            && whole.headers().containsKey("ETag")
+            && Precondition.of(request).excludes(whole.headers().get("ETag"))
+        ? new Reply.Whole(HttpResponseStatus.NOT_MODIFIED.code(), whole.mediaType(), whole.body(), whole.headers())
         : reply;
   }
 

@@ -1,5 +1,10 @@
 package dev.insitu.api.http;
 
+import io.netty.handler.codec.http.HttpHeadersFactory;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -41,9 +46,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Answers are written in such slices. Any connection may hold one without being charged. */
   private static final int SLICE_BYTES = 16 << 10;
 
-  private static final DateTimeFormatter DATE =
-      DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
-          .withZone(ZoneOffset.UTC);
+
+  /** The names are constants, and only a value may hold a client's text. */
+  private static final HttpHeadersFactory OWN_HEADERS = DefaultHttpHeadersFactory.headersFactory().withNameValidation(false);
 
   private static final Runnable NOTHING = () -> {};
 
@@ -174,11 +179,38 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
 
   private void write(Reply.Whole reply) {
     HttpResponse head = headOf(reply.status(), reply.mediaType());
+    boolean hasBody = !wantsOnlyHead && !head.status().equals(HttpResponseStatus.NOT_MODIFIED);
     reply.headers().forEach(head.headers()::set);
     HttpUtil.setContentLength(head, reply.body().length);
     HttpUtil.setKeepAlive(head, keepAlive);
-    context.write(head);
-    send(wantsOnlyHead ? new byte[0] : reply.body(), true, this::onAnswered);
+    byte[] body = hasBody ? reply.body() : new byte[0];
+    if (body.length <= SLICE_BYTES) {
+      sendSmall(new DefaultFullHttpResponse(HTTP_1_1, head.status(), Unpooled.wrappedBuffer(body), head.headers(), EmptyHttpHeaders.INSTANCE));
+    } else {
+      context.write(head);
+      send(body, true, this::onAnswered);
+    }
+  }
+
+  /** The kernel nearly always takes it at once, which spares it a deadline. */
+  private void sendSmall(FullHttpResponse answer) {
+    abandon = NOTHING;
+    lastSentBytes = Math.max(1, answer.content().readableBytes());
+    ChannelFuture written = context.writeAndFlush(answer);
+    if (!written.isDone()) {
+      awaitClient();
+    }
+    written.addListener(sent -> goOn(sent.isSuccess(), this::onAnswered));
+  }
+
+  private void goOn(boolean isSent, Runnable then) {
+    deadline.cancel(false);
+    if (isSent) {
+      // Scheduled, so that all other sockets are served before this one's next step.
+      Timers.schedule(context.executor(), then, 0, MILLISECONDS);
+    } else {
+      abort(context.channel());
+    }
   }
 
   private void onAnswered() {
@@ -214,11 +246,10 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
             context.executor());
   }
 
-  private static HttpResponse headOf(int status, String mediaType) {
-    HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(status));
-    head.headers().set("Date", DATE.format(Instant.now()));
-    head.headers().set("Content-Type", mediaType).set("Cache-Control", "no-store");
-    head.headers().set("X-Content-Type-Options", "nosniff");
+  private HttpResponse headOf(int status, String mediaType) {
+    HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(status), OWN_HEADERS);
+    head.headers().add("Date", server.date()).add("Content-Type", mediaType);
+    head.headers().add("Cache-Control", "no-store").add("X-Content-Type-Options", "nosniff");
     return head;
   }
 
@@ -251,13 +282,7 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
                 return;
               }
               lease.release();
-              deadline.cancel(false);
-              if (sent.isSuccess()) {
-                // Scheduled, so that all other sockets are served before this one's next step.
-                Timers.schedule(context.executor(), then, 0, MILLISECONDS);
-              } else {
-                abort(context.channel());
-              }
+              goOn(sent.isSuccess(), then);
             });
   }
 

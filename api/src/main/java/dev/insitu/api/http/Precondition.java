@@ -25,7 +25,11 @@ public record Precondition(List<String> match, List<String> noneMatch) {
   /** Takes the resource's tag with its quotes, or nothing if there is no such resource. */
   public boolean holds(Optional<String> tag) {
     return (match.isEmpty() || tag.filter(it -> names(match, it)).isPresent())
-        && tag.filter(it -> names(noneMatch, it) || noneMatch.contains("W/" + it)).isEmpty();
+        && tag.filter(this::excludes).isEmpty();
+  }
+
+  boolean excludes(String tag) {
+    return names(noneMatch, tag) || noneMatch.contains("W/" + tag);
   }
 
   private static boolean names(List<String> tags, String tag) {

@@ -95,9 +95,8 @@ public record Route(
         });
   }
 
-  /** The segments that stand where the pattern has braces, if the path is this route's. */
-  Optional<List<String>> match(List<String> segments) {
-    String[] expected = pattern.split("/", -1);
+  /** The segments that stand where a pattern has braces, if the path fits that. */
+  static Optional<List<String>> match(String[] expected, List<String> segments) {
     if (expected.length != segments.size()) {
       return Optional.empty();
     }

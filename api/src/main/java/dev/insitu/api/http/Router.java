@@ -1,5 +1,6 @@
 package dev.insitu.api.http;
 
+import io.netty.handler.codec.http.HttpVersion;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -36,10 +37,12 @@ final class Router {
       Caller caller) {}
 
   private final List<Route> routes;
+  private final List<String[]> patterns;
   private final Authenticator tokens;
 
   Router(List<Route> routes, Authenticator tokens) {
     this.routes = routes;
+    this.patterns = routes.stream().map(route -> route.pattern().split("/", -1)).toList();
     this.tokens = tokens;
   }
 
@@ -53,7 +56,10 @@ final class Router {
 
   /** The request's route, or else a {@link Problem}. The listener hears of it before any check. */
   Match route(HttpRequest head, String address, Consumer<Route> onFound) {
-    String target = ORIGIN.matcher(head.uri()).replaceFirst("");
+    if (head.protocolVersion().equals(HttpVersion.HTTP_1_1) && head.headers().getAll("Host").size() != 1) {
+      throw Problem.badRequest("a request of HTTP/1.1 has one Host header");
+    }
+    String target = head.uri().startsWith("/") ? head.uri() : ORIGIN.matcher(head.uri()).replaceFirst("");
     List<String> segments;
     Map<String, List<String>> query;
     try {
@@ -68,8 +74,9 @@ final class Router {
       throw Problem.badRequest("the address has a % that two hexadecimal digits don't follow");
     }
     List<String> otherMethods = new ArrayList<>();
-    for (Route route : routes) {
-      Optional<List<String>> arguments = route.match(segments);
+    for (int i = 0; i < routes.size(); i++) {
+      Route route = routes.get(i);
+      Optional<List<String>> arguments = Route.match(patterns.get(i), segments);
       if (arguments.isPresent() && route.method().equals(head.method().name())) {
         onFound.accept(route);
         Caller caller = admit(route, head, address);
@@ -94,9 +101,19 @@ final class Router {
    * never a space, as keys are often phone numbers, and bytes beyond ASCII are UTF-8.
    */
   private static String escaped(String uri) {
-    StringBuilder text = new StringBuilder();
-    for (char next : uri.toCharArray()) {
-      text.append(next == '+' || next > 0x7f ? "%" + Integer.toHexString(next) : next);
+    StringBuilder text = new StringBuilder(uri.length() + 8);
+    boolean isAscii = true;
+    for (int i = 0; i < uri.length(); i++) {
+      char next = uri.charAt(i);
+      isAscii &= next <= 0x7f && !(i > 0 && uri.charAt(i - 1) == '%' && next > '7');
+      if (next == '+' || next > 0x7f) {
+        text.append('%').append(Integer.toHexString(next));
+      } else {
+        text.append(next);
+      }
+    }
+    if (isAscii) {
+      return text.toString();
     }
     byte[] bytes =
         QueryStringDecoder.decodeComponent(text.toString(), ISO_8859_1).getBytes(ISO_8859_1);

@@ -1,10 +1,18 @@
 package dev.insitu.api.http;
 
+import java.time.format.DateTimeFormatter;
+import java.time.Instant;
+import java.util.Locale;
+import java.time.ZoneOffset;
 import io.netty.util.concurrent.EventExecutor;
 import java.util.function.LongSupplier;
 
 /** What all connections of a server share. Only the server's thread touches it. */
 final class ServerState {
+  private static final DateTimeFormatter DATE =
+      DateTimeFormatter.ofPattern("EEE, dd MMM yyyy HH:mm:ss 'GMT'", Locale.US)
+          .withZone(ZoneOffset.UTC);
+
   final Router router;
   final HttpLimits limits;
   final HttpMetrics metrics;
@@ -23,6 +31,9 @@ final class ServerState {
 
   int readsInProgress;
 
+  private long dateSeconds;
+  private String date = "";
+
   ServerState(
       Router router,
       HttpLimits limits,
@@ -38,5 +49,15 @@ final class ServerState {
     this.connections = new ConnectionTable(limits.connections(), metrics.evictionsOf("connection"));
     this.uploads = new BufferBudget(limits, monotonicMs, metrics.evictionsOf("upload"));
     this.replies = new BufferBudget(limits, monotonicMs, metrics.evictionsOf("reply"));
+  }
+
+  /** For the Date header. */
+  String date() {
+    long seconds = System.currentTimeMillis() / 1000;
+    if (seconds != dateSeconds) {
+      dateSeconds = seconds;
+      date = DATE.format(Instant.ofEpochSecond(seconds));
+    }
+    return date;
   }
 }

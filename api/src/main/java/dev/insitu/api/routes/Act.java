@@ -16,6 +16,7 @@ public record Act(Caller by, Kind kind, String name, String action, String detai
     LIST,
     STREAM,
     TOKEN,
+    CONNECTOR,
     CASE,
     KEY,
     CLUSTER;

@@ -43,6 +43,7 @@ public final class Api {
     routes.add(CallerRoute.route());
     routes.add(AuditRoutes.of(coordinator.audit()));
     routes.addAll(new TokenRoutes(coordinator.tokens()).routes());
+    routes.addAll(new ConnectorRoutes(coordinator).routes());
     routes.addAll(new StandbyRoutes(coordinator).routes());
     routes.addAll(new UpgradeRoutes(coordinator).routes());
     return serve(settings, coordinator, routes);

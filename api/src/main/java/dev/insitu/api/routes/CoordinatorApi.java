@@ -109,6 +109,8 @@ public interface CoordinatorApi extends NodeApi {
 
   TokensApi tokens();
 
+  ConnectorsApi connectors();
+
   BacktestsApi backtests();
 
   StandbyApi standby();

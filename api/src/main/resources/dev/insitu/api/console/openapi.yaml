@@ -7,11 +7,13 @@ info:
     operation's tags name the nodes that serve it, and its security the right that its token needs.
     Times are epoch milliseconds in cluster time.
   license: {name: Apache-2.0, identifier: Apache-2.0}
+servers: [{url: /}]
 tags: [{name: site}, {name: coordinator}]
 
 paths:
   /ready:
     get:
+      operationId: getReady
       summary: Whether the node has caught up, and its group has a majority
       tags: [site, coordinator]
       security: []
@@ -24,14 +26,16 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /metrics:
     get:
+      operationId: getMetrics
       summary: Prometheus metrics
       tags: [site, coordinator]
       security: [{token: [metrics]}]
       responses:
-        "200": {description: No label holds a key., content: {text/plain: {}}}
+        "200": {description: No label holds a key., content: {text/plain: {schema: {type: string}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/nodes/{node}/force-vote:
     post:
+      operationId: forceVote
       summary: Lets this node go on without an absent member or a lost disk, at the risk of losing saved data
       description: >
         For a member that has restarted and can't prove that its disk is current, or whose site has
@@ -49,6 +53,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/streams:
     get:
+      operationId: listStreams
       summary: The declared streams
       tags: [site, coordinator]
       security: [{token: []}]
@@ -60,6 +65,7 @@ paths:
   /v1/streams/{stream}:
     parameters: [{name: stream, in: path, required: true, schema: {type: string}}]
     get:
+      operationId: getStream
       summary: One stream, as this node last heard of it
       tags: [site, coordinator]
       security: [{token: []}]
@@ -67,19 +73,21 @@ paths:
         "200": {$ref: "#/components/responses/Stream"}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putStream
       summary: Create a stream, or add columns that are NULL or have a DEFAULT. Any other change gets 409.
       tags: [coordinator]
       security: [{token: [administer]}]
       parameters:
         - $ref: "#/components/parameters/change_key"
         - $ref: "#/components/parameters/asked_at"
-      requestBody: {description: The whole CREATE STREAM statement., required: true, content: {text/plain: {}}}
+      requestBody: {description: The whole CREATE STREAM statement., required: true, content: {text/plain: {schema: {type: string}}}}
       responses:
         "200": {$ref: "#/components/responses/Stream"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/streams/{stream}/events:
     parameters: [{name: stream, in: path, required: true, schema: {type: string}}]
     post:
+      operationId: postEvents
       summary: Save a batch's new rows, all or none
       description: >
         A row whose id the site has is a repeat, and is skipped. Its id is in the stream's UNIQUE columns, or in its field @id, as 32 hex digits.
@@ -98,7 +106,15 @@ paths:
         - {name: Last-Seen, in: header, schema: {type: string}, description: The latest receipt's Seen. A site that has lost that batch stops.}
         - {name: Source, in: header, schema: {type: string}, description: Names the sender's clock.}
         - {name: Sent-At, in: header, schema: {type: integer}, description: That clock's reading.}
-      requestBody: {required: true, content: {application/x-ndjson: {}, application/json: {}, text/csv: {}}}
+      requestBody:
+        required: true
+        content:
+          application/json:
+            schema:
+              type: array
+              items: {type: object, additionalProperties: true, description: "An event: its time, and its values by the names of the columns."}
+          application/x-ndjson: {schema: {type: string}}
+          text/csv: {schema: {type: string}}
       responses:
         "200":
           description: Two members have it on disk.
@@ -106,6 +122,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Receipt"}}}
         default: {$ref: "#/components/responses/Problem"}
     get:
+      operationId: readEvents
       summary: Read a site's saved events, or ask a coordinator for one key's events at all sites
       description: A site takes from and limit. A coordinator needs column and value, and takes the rest but from.
       tags: [site, coordinator]
@@ -125,6 +142,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/keys:
     get:
+      operationId: listKeys
       summary: What the rules in force are partitioned by, and so what can be investigated
       tags: [coordinator]
       security: [{token: [read]}]
@@ -146,6 +164,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts:
     get:
+      operationId: readAlerts
       summary: Read or follow the alert log
       description: >
         Without `from`, reading starts at the oldest record. An offset that retention has removed
@@ -173,10 +192,11 @@ paths:
           description: A page, or one server-sent event for each record.
           content:
             application/json: {schema: {$ref: "#/components/schemas/Records"}}
-            text/event-stream: {}
+            text/event-stream: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts/search:
     get:
+      operationId: searchAlerts
       summary: Search all retained records, newest first
       tags: [coordinator]
       security: [{token: [read]}]
@@ -201,10 +221,11 @@ paths:
                 properties:
                   records: {type: array, items: {$ref: "#/components/schemas/Record"}}
                   next: {type: integer, description: Left out if no older record matches.}
-            text/csv: {}
+            text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts/counts:
     get:
+      operationId: countAlerts
       summary: Count the matching alerts by rule, and by the period in which their windows end
       tags: [coordinator]
       security: [{token: [read]}]
@@ -223,6 +244,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts/{offset}:
     get:
+      operationId: getAlert
       summary: One alert or revision, with the other records of its match and the span of its window
       tags: [coordinator]
       security: [{token: [read]}]
@@ -236,6 +258,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/alerts/{offset}/rise:
     get:
+      operationId: getAlertRise
       summary: How an alert's probability rose, computed from its evidence
       tags: [coordinator]
       security: [{token: [read]}]
@@ -249,6 +272,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules:
     get:
+      operationId: listRules
       summary: The rules that are in force, preparing or refused, each with its status
       tags: [coordinator]
       security: [{token: [read]}]
@@ -267,6 +291,7 @@ paths:
       - {name: Change-Set, in: header, schema: {type: string}, description: "ID/N: the N puts with this value become live together, or not at all."}
       - {name: Restores-Change-At, in: header, schema: {type: integer}, description: "A restore dates its put back to the user's change. Epoch milliseconds."}
     get:
+      operationId: getRule
       summary: One rule, with its ETag
       tags: [coordinator]
       security: [{token: [read]}]
@@ -279,6 +304,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Rules/properties/rules/items"}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putRule
       summary: Begin to prepare a new rule, or a new version of one
       tags: [coordinator]
       security: [{token: [rules]}]
@@ -291,6 +317,7 @@ paths:
         "200": {$ref: "#/components/responses/Put"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteRule
       summary: Delete a rule
       tags: [coordinator]
       security: [{token: [rules]}]
@@ -303,6 +330,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules/{name}/keys/{key}:
     get:
+      operationId: getVerdict
       summary: The verdict on one key's last window
       tags: [coordinator]
       security: [{token: [read]}]
@@ -317,6 +345,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules/{name}/history:
     get:
+      operationId: getRuleHistory
       summary: A rule's versions, newest first
       tags: [coordinator]
       security: [{token: [read]}]
@@ -352,6 +381,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules/{name}/rollback:
     post:
+      operationId: rollBackRule
       summary: Put the text of an earlier version as a new one
       description: It takes the headers of a put.
       tags: [coordinator]
@@ -364,6 +394,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/rules/{name}/promote:
     post:
+      operationId: promoteShadow
       summary: Put the text of a rule's shadow, which ends when that is live
       description: It takes the headers of a put.
       tags: [coordinator]
@@ -378,6 +409,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/id"
     put:
+      operationId: putBacktest
       summary: Try a rule on the events that the sites hold
       description: Only this coordinator knows the backtest. A repeat gives its status, or starts it where it is unknown.
       tags: [coordinator]
@@ -391,6 +423,7 @@ paths:
         "200": {$ref: "#/components/responses/Backtest"}
         default: {$ref: "#/components/responses/Problem"}
     get:
+      operationId: getBacktest
       summary: A backtest's progress, and what it has found so far
       tags: [coordinator]
       security: [{token: [read]}]
@@ -398,6 +431,7 @@ paths:
         "200": {$ref: "#/components/responses/Backtest"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: cancelBacktest
       summary: Cancel a backtest, and keep what it has found
       tags: [coordinator]
       security: [{token: [read]}]
@@ -408,6 +442,7 @@ paths:
     parameters:
       - $ref: "#/components/parameters/id"
     get:
+      operationId: readBacktestAlerts
       summary: A backtest's alerts, key by key
       tags: [coordinator]
       security: [{token: [read]}]
@@ -421,6 +456,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/tables:
     get:
+      operationId: listTables
       summary: All tables, without their rows
       tags: [site, coordinator]
       security: [{token: [read]}]
@@ -432,6 +468,7 @@ paths:
   /v1/tables/{name}:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     get:
+      operationId: getTable
       summary: One table, and with either parameter a page of its rows, in the order of their keys' UTF-8 bytes
       tags: [site, coordinator]
       security: [{token: [read]}]
@@ -442,6 +479,7 @@ paths:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putTable
       summary: Replace all rows of a table. With a CREATE TABLE as the body, create it or add columns.
       tags: [coordinator]
       security: [{token: [rules]}]
@@ -454,7 +492,7 @@ paths:
         - {name: separator, in: query, description: "One character, or tab. By default it is as the first rows have it.", schema: {type: string}}
         - {name: columns, in: query, description: "The names for a CSV without a header, with commas between.", schema: {type: string}}
         - {name: rename, in: query, description: "FROM=TO for each column that the file names otherwise, with commas between.", schema: {type: string}}
-      requestBody: {description: "CSV with a header or JSON lines, of up to 1 GiB, which may be compressed with gzip.", content: {text/csv: {}, application/x-ndjson: {}, text/plain: {}}}
+      requestBody: {description: "CSV with a header or JSON lines, of up to 1 GiB, which may be compressed with gzip.", content: {text/csv: {schema: {type: string}}, application/x-ndjson: {schema: {type: string}}, text/plain: {schema: {type: string}}}}
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Problem"}
@@ -463,6 +501,7 @@ paths:
       - {name: name, in: path, required: true, schema: {type: string}}
       - {name: key, in: path, required: true, schema: {type: string}}
     get:
+      operationId: getRow
       summary: One row, or 404 if the table lacks it
       tags: [coordinator]
       security: [{token: [read]}]
@@ -472,17 +511,19 @@ paths:
           content: {application/json: {schema: {type: object, required: [version, row], properties: {version: {type: integer}, changed_at: {type: integer}, row: {type: object}}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putRow
       summary: Add or replace a row. A column that is left out gets its default.
       tags: [coordinator]
       security: [{token: [rules]}]
       parameters:
         - $ref: "#/components/parameters/change_key"
         - $ref: "#/components/parameters/asked_at"
-      requestBody: {description: "A JSON object, or a header and one line of CSV. The key may be left out.", content: {application/json: {schema: {type: object}}, text/csv: {}}}
+      requestBody: {description: "A JSON object, or a header and one line of CSV. The key may be left out.", content: {application/json: {schema: {type: object}}, text/csv: {schema: {type: string}}}}
       responses:
         "200": {$ref: "#/components/responses/Table"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteRow
       summary: Remove a row, or get 404 if the table lacks it
       tags: [coordinator]
       security: [{token: [rules]}]
@@ -494,17 +535,19 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/lists:
     get:
+      operationId: listLists
       summary: All lists, without their entries
       tags: [site, coordinator]
       security: [{token: [read]}]
       responses:
         "200":
           description: The lists.
-          content: {application/json: {schema: {type: object, properties: {lists: {type: array, items: {$ref: "#/components/schemas/List"}}}}}}
+          content: {application/json: {schema: {type: object, properties: {lists: {type: array, items: {$ref: "#/components/schemas/ListStatus"}}}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/lists/{name}:
     parameters: [{name: name, in: path, required: true, schema: {type: string}}]
     get:
+      operationId: getList
       summary: One list, and with either parameter a page of its entries, in the order of their UTF-8 bytes
       tags: [site, coordinator]
       security: [{token: [read]}]
@@ -512,9 +555,10 @@ paths:
         - {name: after, in: query, description: Only the entries after this text., schema: {type: string}}
         - {name: limit, in: query, schema: {type: integer, default: 100, maximum: 10000}}
       responses:
-        "200": {$ref: "#/components/responses/List"}
+        "200": {$ref: "#/components/responses/ListStatus"}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putList
       summary: Replace a list or create it. With the header If-None-Match set to * and no body, only create it.
       tags: [coordinator]
       security: [{token: [rules]}]
@@ -524,11 +568,12 @@ paths:
         - {name: Seen-Changed-At, in: header, description: "The list's changed_at before the first try, or 0 if it had none. All later edits stay on top of the file.", schema: {type: integer}}
         - {name: empty, in: query, description: Lets a file without entries empty the list., schema: {type: boolean}}
         - {name: changed_at, in: query, description: "Dates the change back, as a restore does. Epoch milliseconds.", schema: {type: integer}}
-      requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {}}}
+      requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {schema: {type: string}}}}
       responses:
-        "200": {$ref: "#/components/responses/List"}
+        "200": {$ref: "#/components/responses/ListStatus"}
         default: {$ref: "#/components/responses/Problem"}
     patch:
+      operationId: changeList
       summary: Add and remove up to 1,000 entries as one change. It is no error to remove one that the list lacks.
       tags: [coordinator]
       security: [{token: [rules]}]
@@ -554,13 +599,14 @@ paths:
                       expires_in: {type: integer, description: "Milliseconds from now, in place of expires_at."}
                 remove: {type: array, items: {type: string}}
       responses:
-        "200": {$ref: "#/components/responses/List"}
+        "200": {$ref: "#/components/responses/ListStatus"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/lists/{name}/{entry}:
     parameters:
       - {name: name, in: path, required: true, schema: {type: string}}
       - {name: entry, in: path, required: true, schema: {type: string}}
     get:
+      operationId: getEntry
       summary: One entry, or 404 if the list lacks it
       description: >
         A site's member answers from its own copy, also while the site is cut off, and both of its answers name the list's version.
@@ -574,6 +620,7 @@ paths:
         "200": {description: The entry., content: {application/json: {schema: {$ref: "#/components/schemas/ListEntry"}}}}
         default: {$ref: "#/components/responses/Problem"}
     put:
+      operationId: putEntry
       summary: Add an entry, or replace its reason and its expiry
       tags: [coordinator]
       security: [{token: [rules]}]
@@ -590,9 +637,10 @@ paths:
                 expires_at: {type: integer, description: Epoch milliseconds.}
                 expires_in: {type: integer, description: "Milliseconds from now, in place of expires_at."}
       responses:
-        "200": {$ref: "#/components/responses/List"}
+        "200": {$ref: "#/components/responses/ListStatus"}
         default: {$ref: "#/components/responses/Problem"}
     delete:
+      operationId: deleteEntry
       summary: Remove an entry, or get 404 if the list lacks it
       tags: [coordinator]
       security: [{token: [rules]}]
@@ -600,10 +648,11 @@ paths:
         - $ref: "#/components/parameters/change_key"
         - $ref: "#/components/parameters/asked_at"
       responses:
-        "200": {$ref: "#/components/responses/List"}
+        "200": {$ref: "#/components/responses/ListStatus"}
         default: {$ref: "#/components/responses/Problem"}
   /v1/me:
     get:
+      operationId: getCaller
       summary: The caller's name and rights
       tags: [coordinator]
       security: [{token: []}]
@@ -670,6 +719,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/cases:
     get:
+      operationId: listCases
       summary: Cases, newest first
       tags: [coordinator]
       security: [{token: [read]}]
@@ -693,9 +743,10 @@ paths:
                 properties:
                   cases: {type: array, items: {$ref: "#/components/schemas/Case"}}
                   next: {type: integer, description: "Pass it as before to go on. It is left out at the end."}
-            text/csv: {}
+            text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: openCase
       summary: Open a case for a key, or get its open one
       tags: [coordinator]
       security: [{token: [cases]}]
@@ -716,6 +767,7 @@ paths:
     parameters:
       - {name: case, in: path, required: true, schema: {type: integer}}
     get:
+      operationId: getCase
       summary: One case
       tags: [coordinator]
       security: [{token: [read]}]
@@ -723,6 +775,7 @@ paths:
         "200": {$ref: "#/components/responses/Case"}
         default: {$ref: "#/components/responses/Problem"}
     patch:
+      operationId: changeCase
       summary: Assign, comment on, close or reopen a case
       tags: [coordinator]
       security: [{token: [cases]}]
@@ -746,6 +799,7 @@ paths:
     parameters:
       - {name: case, in: path, required: true, schema: {type: integer}}
     get:
+      operationId: readCaseAlerts
       summary: A case's alerts, by their window ends, newest first
       tags: [coordinator]
       security: [{token: [read]}]
@@ -768,6 +822,7 @@ paths:
     parameters:
       - {name: case, in: path, required: true, schema: {type: integer}}
     get:
+      operationId: getCaseHistory
       summary: What was done to a case, oldest first
       tags: [coordinator]
       security: [{token: [read]}]
@@ -791,6 +846,7 @@ paths:
       - {name: case, in: path, required: true, schema: {type: integer}}
       - {$ref: "#/components/parameters/name"}
     put:
+      operationId: putCaseOnList
       summary: Put a case's key on a list
       tags: [coordinator]
       security: [{token: [rules]}]
@@ -802,6 +858,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/precision:
     get:
+      operationId: getPrecision
       summary: How many cases there are of each status, in all and for each rule
       tags: [coordinator]
       security: [{token: [read]}]
@@ -810,18 +867,20 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/backup:
     get:
+      operationId: getBackup
       summary: A backup of streams, rules, lists, alerts, cases and the audit trail, as of one instant
       tags: [coordinator]
       security: [{token: [administer]}]
       responses:
-        "200": {description: "The file. A failure cuts it short, so check it with 'insitu backup verify'.", content: {application/octet-stream: {}}}
+        "200": {description: "The file. A failure cuts it short, so check it with 'insitu backup verify'.", content: {application/octet-stream: {schema: {type: string, format: binary}}}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/restore:
     post:
+      operationId: restoreStep
       summary: One step of 'insitu restore', which is safe to repeat
       tags: [coordinator]
       security: [{token: [administer]}]
-      requestBody: {description: A RestoreStep of backups.proto., required: true, content: {application/x-protobuf: {}}}
+      requestBody: {description: A RestoreStep of backups.proto., required: true, content: {application/x-protobuf: {schema: {type: string, format: binary}}}}
       responses:
         "200":
           description: How many of the piece's items have had each outcome, or how a list stands to that of the backup.
@@ -834,6 +893,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/explain:
     post:
+      operationId: explainRule
       summary: Check a rule and derive its filter, changing nothing
       tags: [coordinator]
       security: [{token: [read]}]
@@ -845,6 +905,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/pending:
     get:
+      operationId: listPending
       summary: Windows that wait for an unreachable site, or for a long evaluation
       tags: [coordinator]
       security: [{token: [read]}]
@@ -860,6 +921,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/overview:
     get:
+      operationId: getOverview
       summary: Each site's reachability, lag and clock, and the last hour's traffic
       tags: [coordinator]
       security: [{token: [read]}]
@@ -871,6 +933,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/costs:
     get:
+      operationId: getCosts
       summary: What each rule costs to evaluate, and the keys that are costly now
       tags: [coordinator]
       security: [{token: [administer]}]
@@ -881,6 +944,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/nodes:
     get:
+      operationId: listNodes
       summary: Asks every node of the cluster whether it is ready
       tags: [coordinator]
       security: [{token: [read]}]
@@ -892,6 +956,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/sign-in:
     get:
+      operationId: getSignIn
       summary: Where to sign in by OpenID Connect, or 404 if there is no provider
       tags: [coordinator]
       security: []
@@ -912,6 +977,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/tokens:
     get:
+      operationId: listTokens
       summary: All tokens, with those of the deployment file and those that were revoked
       tags: [coordinator]
       security: [{token: [administer]}]
@@ -919,6 +985,7 @@ paths:
         "200": {$ref: "#/components/responses/Tokens"}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: addToken
       summary: Adds a token for a user
       tags: [coordinator]
       security: [{token: [administer]}]
@@ -944,6 +1011,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/tokens/{name}:
     delete:
+      operationId: revokeTokens
       summary: Revokes the token with this id, or all of this user's, for good
       tags: [coordinator]
       security: [{token: [administer]}]
@@ -954,14 +1022,66 @@ paths:
       responses:
         "200": {$ref: "#/components/responses/Tokens"}
         default: {$ref: "#/components/responses/Problem"}
+  /v1/connectors:
+    get:
+      operationId: listConnectors
+      summary: The cluster's connectors, without their secrets
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      responses:
+        "200":
+          description: All of them.
+          content:
+            application/json:
+              schema:
+                type: object
+                required: [connectors]
+                properties: {connectors: {type: array, items: {$ref: "#/components/schemas/Connector"}}}
+        default: {$ref: "#/components/responses/Problem"}
+  /v1/connectors/{name}:
+    parameters: [{$ref: "#/components/parameters/name"}]
+    get:
+      operationId: getConnector
+      summary: One connector, without its secrets
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      responses:
+        "200": {$ref: "#/components/responses/Connector"}
+        default: {$ref: "#/components/responses/Problem"}
+    put:
+      operationId: putConnector
+      summary: Set a connector, or replace all its settings
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
+      requestBody: {required: true, content: {application/json: {schema: {$ref: "#/components/schemas/ConnectorSettings"}}}}
+      responses:
+        "200": {$ref: "#/components/responses/Connector"}
+        default: {$ref: "#/components/responses/Problem"}
+    delete:
+      operationId: deleteConnector
+      summary: Stop a connector, also one that a node's file still has
+      tags: [coordinator]
+      security: [{token: [administer]}]
+      parameters:
+        - $ref: "#/components/parameters/change_key"
+        - $ref: "#/components/parameters/asked_at"
+      responses:
+        "200":
+          description: It is deleted.
+          content: {application/json: {schema: {type: object, required: [name], properties: {name: {type: string}}}}}
+        default: {$ref: "#/components/responses/Problem"}
   /v1/audit:
     get:
+      operationId: readAudit
       summary: Who changed what, and who investigated which key, newest first
       tags: [coordinator]
       security: [{token: [administer]}]
       parameters:
         - {name: user, in: query, schema: {type: string}}
-        - {name: kind, in: query, schema: {enum: [rule, list, stream, token, case, key, cluster]}}
+        - {name: kind, in: query, schema: {enum: [rule, list, stream, token, connector, case, key, cluster]}}
         - {name: name, in: query, schema: {type: string}, description: "That of the rule, list, stream or case, the token's user, or the key."}
         - {name: since, in: query, schema: {type: integer}}
         - {name: until, in: query, schema: {type: integer}}
@@ -993,6 +1113,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/standby:
     get:
+      operationId: getStandby
       summary: Whether a standby team is warm, and how far it is behind
       tags: [coordinator]
       security: [{token: [read]}]
@@ -1001,6 +1122,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/teams/{team}/hand-over:
     post:
+      operationId: handOver
       summary: Has the standby take over from this team, and answers once it has
       description: It gets 409 with the reason, and changes nothing, unless the standby is warm. For a team that is not active it does nothing, so it is safe to repeat.
       tags: [coordinator]
@@ -1011,6 +1133,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/upgrade:
     get:
+      operationId: getUpgrade
       summary: Each node's build, and the cluster's feature level
       tags: [coordinator]
       security: [{token: [read]}]
@@ -1020,6 +1143,7 @@ paths:
           content: {application/json: {schema: {$ref: "#/components/schemas/Upgrade"}}}
         default: {$ref: "#/components/responses/Problem"}
     post:
+      operationId: upgrade
       summary: Raises the feature level to the newest that this coordinator has
       description: It gets 409, and changes nothing, unless every node answers and has that level. It is safe to repeat.
       tags: [coordinator]
@@ -1036,12 +1160,14 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /:
     get:
+      operationId: getConsole
       summary: The web console
       tags: [coordinator]
       security: []
-      responses: {"200": {description: Its page., content: {text/html: {}}}}
+      responses: {"200": {description: Its page., content: {text/html: {schema: {type: string}}}}}
   /console/{file}:
     get:
+      operationId: getConsoleFile
       summary: The console's files, and this document as openapi.yaml
       tags: [coordinator]
       security: []
@@ -1068,7 +1194,7 @@ components:
     asked_at: {name: Asked-At, in: header, schema: {type: integer}, description: Cluster time before the first try. A change that was asked for later is not undone.}
     change_key: {name: Idempotency-Key, in: header, schema: {type: string}, description: "A repeat by the same user has no effect, and gets 422 if its body differs."}
   requestBodies:
-    Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {}}}
+    Rule: {description: One CREATE RULE statement., required: true, content: {text/plain: {schema: {type: string}}}}
   responses:
     Standby:
       description: What this coordinator has heard of the teams, up to a second ago.
@@ -1087,12 +1213,15 @@ components:
     Case:
       description: The case as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/Case"}}}
-    List:
+    ListStatus:
       description: The list as it now is.
-      content: {application/json: {schema: {$ref: "#/components/schemas/List"}}}
+      content: {application/json: {schema: {$ref: "#/components/schemas/ListStatus"}}}
     Table:
       description: The table as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/Table"}}}
+    Connector:
+      description: The connector as it now is. Each secret is shown as (hidden).
+      content: {application/json: {schema: {$ref: "#/components/schemas/Connector"}}}
     Stream:
       description: The stream as it now is.
       content: {application/json: {schema: {$ref: "#/components/schemas/Stream"}}}
@@ -1230,7 +1359,7 @@ components:
             live_bytes_per_second: {type: number, description: A rough estimate of what the rule would send.}
             central_bytes_per_second: {type: number, description: The same if all its relevant events were sent.}
             backtest_bytes: {type: integer}
-    List:
+    ListStatus:
       type: object
       required: [name, version]
       properties:
@@ -1258,6 +1387,36 @@ components:
         changed_at: {type: integer}
         reason: {type: string}
         expires_at: {type: integer}
+    Connector:
+      type: object
+      required: [name, changed_at, from_file, settings]
+      properties:
+        name: {type: string}
+        changed_at: {type: integer}
+        from_file: {type: boolean, description: "It was taken over from a node.json, and has not been put since."}
+        settings: {$ref: "#/components/schemas/ConnectorSettings"}
+    ConnectorSettings:
+      type: object
+      description: A webhook needs url. The others need client and topic, and a source also site, stream and deadLetters.
+      required: [type]
+      properties:
+        type: {enum: [webhook, kafka-alerts, kafka-source]}
+        url: {type: string}
+        token: {type: string}
+        authority: {type: string, description: "In PEM, the certificates that the receiver's must be signed by."}
+        from: {enum: [now, oldest]}
+        atOnce: {type: integer, minimum: 1, maximum: 64, description: How many records of different keys may be on their way.}
+        rules: {$ref: "#/components/schemas/Names"}
+        minSeverity: {type: string}
+        client: {type: object, properties: {}, additionalProperties: {type: string}, description: Kafka's own properties.}
+        topic: {type: string}
+        site: {type: string}
+        stream: {type: string}
+        deadLetters: {type: string}
+        rename: {type: object, properties: {}, additionalProperties: {type: string}}
+        timeUnit: {type: string}
+        timeFormat: {type: string}
+        timeZone: {type: string}
     ActionResult: {enum: [added, extended, present, limit, list_unavailable, list_full, invalid_key, removed, restored]}
     Action:
       type: object
@@ -1289,7 +1448,7 @@ components:
             reason: {type: string}
     Table:
       allOf:
-        - $ref: "#/components/schemas/List"
+        - $ref: "#/components/schemas/ListStatus"
         - type: object
           properties:
             text: {type: string, description: Its CREATE TABLE. The answer to a change of rows lacks it.}

@@ -172,7 +172,7 @@ class AccessTest {
 
   @Test
   void plainHttpGetsNoAnswer() throws IOException {
-    try (Socket socket = new TestClient(site).open("GET /ready HTTP/1.1\r\n\r\n")) {
+    try (Socket socket = new TestClient(site).open("GET /ready HTTP/1.1\r\nHost: node\r\n\r\n")) {
       assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8)).doesNotContain("HTTP");
     }
   }

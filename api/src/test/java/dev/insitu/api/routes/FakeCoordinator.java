@@ -230,6 +230,11 @@ public class FakeCoordinator extends FakeNode implements CoordinatorApi {
   }
 
   @Override
+  public ConnectorsApi connectors() {
+    return new FakeConnectors();
+  }
+
+  @Override
   public TokensApi tokens() {
     return new FakeTokens();
   }

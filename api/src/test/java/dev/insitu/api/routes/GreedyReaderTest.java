@@ -68,7 +68,7 @@ class GreedyReaderTest {
 
   @Test
   void theBodyOfALongPollLeavesRoomForARule() throws Exception {
-    String head = "GET /v1/alerts?wait=60000 HTTP/1.1\r\n" + AUTHORIZATION;
+    String head = "GET /v1/alerts?wait=60000 HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION;
     String body = "Content-Length: " + BODY_BYTES + "\r\n\r\n" + "x".repeat(BODY_BYTES);
     try (Socket poll = client.open(head + body)) {
       while (coordinator.readOffsets.isEmpty()) {

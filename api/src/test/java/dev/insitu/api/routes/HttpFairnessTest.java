@@ -34,7 +34,7 @@ class HttpFairnessTest {
   private static final int BODY_BYTES = 1000;
   private static final int HELD_BYTES = 4 * BODY_BYTES;
   private static final int LARGE_BYTES = 4 << 20;
-  private static final String READY = "GET /ready HTTP/1.1\r\n\r\n";
+  private static final String READY = "GET /ready HTTP/1.1\r\nHost: node\r\n\r\n";
 
   private final AtomicLong nowMs = new AtomicLong();
   private final List<Integer> pageSizes = new CopyOnWriteArrayList<>();
@@ -81,17 +81,17 @@ class HttpFairnessTest {
   @ValueSource(
       strings = {
         "",
-        "POST /save HTTP/1.1\r\nSlow: he",
+        "POST /save HTTP/1.1\r\nHost: node\r\nSlow: he",
         READY,
-        "POST /save HTTP/1.1\r\n" + AUTHORIZATION + "Content-Length: 0\r\n\r\n",
-        "POST /save HTTP/1.1\r\n" + AUTHORIZATION + "Content-Length: 9\r\n\r\n",
-        "GET /wait HTTP/1.1\r\n" + AUTHORIZATION + "\r\n",
-        "GET /wait?wait=1 HTTP/1.1\r\n" + AUTHORIZATION + "\r\n",
-        "GET /stream HTTP/1.1\r\n" + AUTHORIZATION + "\r\n"
+        "POST /save HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "Content-Length: 0\r\n\r\n",
+        "POST /save HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "Content-Length: 9\r\n\r\n",
+        "GET /wait HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "\r\n",
+        "GET /wait?wait=1 HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "\r\n",
+        "GET /stream HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "\r\n"
       })
   void hoardedConnectionsKeepNobodyOutAndCloseNoneOfAnotherToken(String said) throws IOException {
     serve((long) CONNECTIONS * CONNECTIONS * LARGE_BYTES);
-    String save = "POST /save HTTP/1.1\r\nAuthorization: Bearer other\r\n\r\n";
+    String save = "POST /save HTTP/1.1\r\nHost: node\r\nAuthorization: Bearer other\r\n\r\n";
     Socket established = open(save);
     TestClient.readThrough(established, "xx");
 
@@ -150,7 +150,7 @@ class HttpFairnessTest {
   void readersWhoDoNotReadHoldBoundedMemoryAndGiveWay(String path) throws IOException {
     serve(4L * LARGE_BYTES);
     for (int i = 0; i < 10; i++) {
-      open("GET " + path + " HTTP/1.1\r\n" + AUTHORIZATION + "\r\n");
+      open("GET " + path + " HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "\r\n");
     }
     await(() -> evictions("reply") == 8);
     assertThat(save("honest", BODY_BYTES)).isEqualTo(200);
@@ -162,7 +162,7 @@ class HttpFairnessTest {
   void pagesShrinkWhenManyReadAtOnce() throws IOException {
     serve(HELD_BYTES);
     for (int i = 0; i < 32; i++) {
-      open("GET /wait?wait=1 HTTP/1.1\r\n" + AUTHORIZATION + "\r\n");
+      open("GET /wait?wait=1 HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "\r\n");
     }
     await(() -> pageSizes.size() == 32);
     assertThat(pageSizes).startsWith(1000, 1000).endsWith(250);
@@ -171,16 +171,16 @@ class HttpFairnessTest {
   @Test
   void requestsThatAreCostlyToDecodeAreCutShort() throws IOException {
     serve(HELD_BYTES);
-    assertThat(client.converse("GET /ready HTTP/1.1\r\n" + "a:b\r\n".repeat(100)))
+    assertThat(client.converse("GET /ready HTTP/1.1\r\nHost: node\r\n" + "a:b\r\n".repeat(100)))
         .startsWith("HTTP/1.1 400");
-    String chunked = "POST /save HTTP/1.1\r\nTransfer-Encoding: chunked\r\n\r\n";
+    String chunked = "POST /save HTTP/1.1\r\nHost: node\r\nTransfer-Encoding: chunked\r\n\r\n";
     assertThat(client.converse(chunked + "1\r\nx\r\n".repeat(300))).startsWith("HTTP/1.1 401");
   }
 
   @Test
   void aLongPipelineIsAnsweredOneByOne() throws IOException {
     serve(HELD_BYTES);
-    String last = "HEAD /ready HTTP/1.1\r\nConnection: close\r\n\r\n";
+    String last = "HEAD /ready HTTP/1.1\r\nHost: node\r\nConnection: close\r\n\r\n";
     String answers = client.converse(READY.repeat(500) + last);
     assertThat(answers.split("HTTP/1.1 200", -1)).hasSize(502);
     assertThat(answers).endsWith("\r\n\r\n");
@@ -208,7 +208,7 @@ class HttpFairnessTest {
   private Socket upload(String path, String source, int announced, int sent) throws IOException {
     Socket socket =
         open(
-            "POST %s HTTP/1.1\r\n%sSource: %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
+            "POST %s HTTP/1.1\r\nHost: node\r\n%sSource: %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
                 .formatted(path, AUTHORIZATION, source, announced));
     TestClient.readThrough(socket, "\r\n\r\n");
     socket.getOutputStream().write(new byte[sent]);

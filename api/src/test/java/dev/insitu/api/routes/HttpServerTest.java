@@ -1,5 +1,6 @@
 package dev.insitu.api.routes;
 
+import java.util.List;
 import static dev.insitu.api.routes.TestClient.AUTHORIZATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -25,8 +26,8 @@ class HttpServerTest {
   private static final String EVENTS = "/v1/streams/calls/events";
   private static final String BATCH = "caller,premium\n" + "x".repeat(700) + ",1\n";
   private static final String POST =
-      "POST " + EVENTS + " HTTP/1.1\r\n" + AUTHORIZATION + "Content-Type: text/csv\r\n";
-  private static final String READY = "GET /ready HTTP/1.1\r\n\r\n";
+      "POST " + EVENTS + " HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "Content-Type: text/csv\r\n";
+  private static final String READY = "GET /ready HTTP/1.1\r\nHost: node\r\n\r\n";
 
   private final FakeSite site = new FakeSite();
   private HttpServer server;
@@ -39,6 +40,24 @@ class HttpServerTest {
   @AfterEach
   void stop() {
     server.close();
+  }
+
+  @Test
+  void onlyHttp10MayLackAHost() throws IOException {
+    TestClient client = serve(HttpLimits.DEFAULT);
+    assertThat(client.converse("GET /ready HTTP/1.1\r\nConnection: close\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(client.converse("GET /ready HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
+  }
+
+  @Test
+  void aReaderWhoHasTheTagGets304() throws IOException {
+    server = Api.forCoordinator(TestClient.settings(HttpLimits.DEFAULT), new FakeCoordinator());
+    TestClient client = new TestClient(server);
+    String tag = client.get("/v1/rules/a").header("ETag");
+
+    Answer same = client.get("/v1/rules/a", "If-None-Match", tag);
+    assertThat(List.of(same.status(), same.header("ETag"), same.body())).containsExactly(304, tag, "");
+    assertThat(client.get("/v1/rules/a", "If-None-Match", "\"other\"").status()).isEqualTo(200);
   }
 
   @Test
@@ -116,7 +135,7 @@ class HttpServerTest {
   void anEventStreamHasNoChunksForAnOldClientAndNoBodyForHead() throws IOException {
     server = Api.forCoordinator(TestClient.settings(HttpLimits.DEFAULT), new FakeCoordinator());
     TestClient client = new TestClient(server);
-    String rest = "\r\nAccept: text/event-stream\r\n" + TestClient.AUTHORIZATION + "\r\n";
+    String rest = "\r\nHost: node\r\nAccept: text/event-stream\r\n" + TestClient.AUTHORIZATION + "\r\n";
 
     try (Socket socket = client.open("GET /v1/alerts HTTP/1.0" + rest)) {
       assertThat(TestClient.readThrough(socket, "\r\n\r\n"))
@@ -182,7 +201,7 @@ class HttpServerTest {
   @Test
   void strangersTakeNoRoom() throws IOException {
     TestClient client = serve(new HttpLimits(10, 1000, 1000, 60_000, 1000));
-    String unfinished = "GET /ready HTTP/1.1\r\nContent-Length: 1000\r\n\r\n" + BATCH;
+    String unfinished = "GET /ready HTTP/1.1\r\nHost: node\r\nContent-Length: 1000\r\n\r\n" + BATCH;
     try (Socket stranger = client.open(READY + unfinished)) {
       TestClient.readThrough(stranger, "}");
       assertThat(client.call("POST", EVENTS, BATCH, "Content-Type", "text/csv").status())

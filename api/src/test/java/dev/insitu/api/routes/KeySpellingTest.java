@@ -76,7 +76,7 @@ class KeySpellingTest {
         };
     coordinator.publish(List.of(new Command.Gap("s0", 1, 2, 3)));
     String follow =
-        "GET /v1/alerts?key=12.5 HTTP/1.1\r\n"
+        "GET /v1/alerts?key=12.5 HTTP/1.1\r\nHost: node\r\n"
             + TestClient.AUTHORIZATION
             + "Accept: text/event-stream\r\n\r\n";
     try (HttpServer server =

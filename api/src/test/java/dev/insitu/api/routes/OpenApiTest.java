@@ -112,6 +112,17 @@ class OpenApiTest {
     }
   }
 
+  /** A generator needs both. {@code tools/test-generated-client} tries one. */
+  @Test
+  void everyOperationHasItsOwnIdAndEveryBodyASchema() {
+    assertThat(document.get("paths").findParents("tags"))
+        .map(operation -> operation.path("operationId").asText())
+        .doesNotContain("")
+        .doesNotHaveDuplicates();
+    assertThat(document.findValues("content").stream().flatMap(JsonNode::valueStream))
+        .allMatch(body -> body.has("schema"));
+  }
+
   @Test
   void describesEveryFieldOfEveryAnswer() {
     Event call = new Event(100, "s0", List.of(new Value.Text("+1"), new Value.Chance(0.9)));

@@ -1,5 +1,7 @@
 package dev.insitu.casework.backup;
 
+import dev.insitu.alertlog.change.ConnectorRows;
+import dev.insitu.protocol.proto.StoredConnector;
 import dev.insitu.alertlog.catalog.NamedRule;
 import dev.insitu.alertlog.catalog.RestoredVersions;
 import dev.insitu.alertlog.catalog.RuleSet;
@@ -66,7 +68,7 @@ public final class BackupPieces {
     records.shadows().load();
     cases = new CaseRows(store);
     audit = new AuditTrail(store);
-    steps.add(() -> head(build, takenMs));
+    steps.add(() -> head(build, takenMs, ConnectorRows.of(store)));
     rules.history().forEachVersion((name, version) -> addRule(name, version, takenMs));
     ListRows.all(store).forEach(list -> steps.add(() -> entries(list, new byte[0])));
     steps.add(() -> records(false, 0, 0));
@@ -81,7 +83,7 @@ public final class BackupPieces {
     return steps.remove().get().build();
   }
 
-  private BackupPiece.Builder head(String build, long takenMs) {
+  private BackupPiece.Builder head(String build, long takenMs, ConnectorRows connectors) {
     return BackupPiece.newBuilder()
         .setHead(
             BackupHead.newBuilder()
@@ -92,7 +94,8 @@ public final class BackupPieces {
                 .addAllTables(rules.catalog().extras().getTablesList())
                 .setAlerts(extentOf(records))
                 .setShadows(extentOf(records.of(true)))
-                .setNextCase(cases.nextId()));
+                .addAllConnectors(connectors.live().stream().map(StoredConnector::getName).toList())
+.setNextCase(cases.nextId()));
   }
 
   private static LogExtent.Builder extentOf(RecordLog log) {

@@ -1,5 +1,6 @@
 package dev.insitu.cli.backup;
 
+import dev.insitu.protocol.proto.BackupHead;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.backup.BackupReader;
@@ -94,8 +95,21 @@ public final class RestoreCommand implements Callable<Integer> {
     boolean allLive = rules.await();
     tell(steps, rules.fallBack(steps.head().getTakenMs()));
     allLive &= rules.await();
+    if (steps.head().getConnectorsCount() > 0) {
+      noteLostConnectors(coordinators, steps.head());
+    }
     output.result(report, () -> print(report));
     return allLive ? 0 : Failures.FOUND_WANTING;
+  }
+
+  private void noteLostConnectors(Nodes coordinators, BackupHead head) throws IOException, InterruptedException {
+    List<String> lost = new ArrayList<>(head.getConnectorsList());
+    coordinators.get("/v1/connectors").get("connectors").forEach(it -> lost.remove(it.get("name").asText()));
+    if (!lost.isEmpty()) {
+      output.note(
+          "warning: a backup holds no connector's settings, and the cluster lacks these; put them again: "
+              + String.join(", ", lost));
+    }
   }
 
   private static void tell(RestoreSteps steps, List<SavedRule> restored)

@@ -54,11 +54,16 @@ public final class DemoCommand implements Callable<Integer> {
     return 0;
   }
 
+  static String barring(String rules) {
+    return "CREATE LIST barred;\n"
+        + rules.replaceFirst("(RULE premium_roaming[^;]*);", "$1\nTHEN ADD KEY TO LIST barred FOR 1 DAY;");
+  }
+
   private void playIn(Path folder) throws IOException {
     DemoScreen screen = new DemoScreen(System.out, Progress.isTerminal(1));
     try {
       Path rules = folder.resolve("rules.sql");
-      Files.writeString(rules, RulesFile.examplesText());
+      Files.writeString(rules, barring(RulesFile.examplesText()));
       ClusterSpec spec = new ClusterSpec(sites, rules, Plan.ADAPTIVE);
       screen.introduce(spec);
       LocalCluster cluster = LocalCluster.up(folder, spec, screen::note);

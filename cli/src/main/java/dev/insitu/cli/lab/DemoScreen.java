@@ -47,6 +47,7 @@ final class DemoScreen implements Demo.Audience {
 
         This starts %d sites of three processes each and %d coordinators, %d ms apart, with
         the rules in examples/rules.sql. Among the calls, a few frauds hop from site to site.
+        Here premium_roaming also bars its phone at every site, with THEN ADD KEY TO LIST.
         """
             .formatted(spec.sites(), spec.coordinators(), spec.roundTripMs()));
   }
@@ -100,6 +101,15 @@ final class DemoScreen implements Demo.Audience {
       text.append("  @|faint and %d more|@\n".formatted(alert.evidence().size() - shown.size()));
     }
     print(text.toString());
+  }
+
+  @Override
+  public synchronized void barred(Alert alert, String site, long seenAtMs) {
+    if (!over) {
+      print(
+          "@|bold,magenta BARRED|@ %s  a switch at @|cyan %s|@ is told so %.1f s after the call\n"
+              .formatted(alert.key(), site, (seenAtMs - alert.endMs()) / 1000.0));
+    }
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.host.config;
 
+import java.util.TreeMap;
 import dev.insitu.ingest.RowForm;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -15,6 +16,10 @@ import java.util.regex.Pattern;
  * @param client Kafka's own properties, for all of its clients
  */
 public record KafkaSettings(Map<String, String> client, List<Source> sources, List<Sink> alerts) {
+  static final List<String> SINK_FIELDS = List.of("topic", "rules", "minSeverity");
+  static final List<String> SOURCE_FIELDS =
+      List.of("topic", "stream", "deadLetters", "rename", "timeUnit", "timeFormat", "timeZone");
+
   private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
   /** A topic of events, and the topic for its records that can't be saved. */
@@ -27,29 +32,41 @@ public record KafkaSettings(Map<String, String> client, List<Source> sources, Li
   /** A topic of alerts. */
   public record Sink(String topic, AlertChoice choice) {}
 
-  static KafkaSettings read(Setting setting, boolean coordinator) {
-    setting.allow("client", coordinator ? "alerts" : "sources");
-    Map<String, String> client = new HashMap<>();
-    setting.get("client").get("bootstrap.servers");
-    setting.get("client").fields().forEach((name, value) -> client.put(name, value.text()));
-    return coordinator
-        ? new KafkaSettings(client, List.of(), sinks(setting.get("alerts")))
-        : new KafkaSettings(client, sources(setting.get("sources")), List.of());
+  static KafkaSettings ofSink(Setting client, Setting sink) {
+    return new KafkaSettings(properties(client), List.of(), List.of(new Sink(topic(sink.get("topic")), AlertChoice.read(sink))));
   }
 
-  private static List<Sink> sinks(Setting alerts) {
-    if (!alerts.isList()) {
-      return List.of(new Sink(topic(alerts), AlertChoice.ALL));
-    }
-    List<Sink> sinks = new ArrayList<>();
-    for (Setting sink : alerts.items()) {
-      String topic = topic(sink.allow("topic", "rules", "minSeverity").get("topic"));
-      if (sinks.stream().anyMatch(other -> other.topic().equals(topic))) {
-        throw sink.mistake("a topic is used twice", "list each once");
-      }
-      sinks.add(new Sink(topic, AlertChoice.read(sink)));
-    }
-    return sinks;
+  static KafkaSettings ofSource(Setting client, Setting source) {
+    Source read =
+        new Source(
+            topic(source.get("topic")),
+            source.get("stream").text(),
+            topic(source.get("deadLetters")),
+            form(source));
+    return new KafkaSettings(properties(client), List.of(read), List.of());
+  }
+
+  private static Map<String, String> properties(Setting client) {
+    Map<String, String> properties = new HashMap<>();
+    client.get("bootstrap.servers");
+    client.fields().forEach((name, value) -> properties.put(name, value.text()));
+    return properties;
+  }
+
+  /**
+   * The properties by which Kafka's client would send the contents of a node's files to others. Only
+   * that node's own file may have them.
+   */
+  public Map<String, String> localProperties() {
+    Map<String, String> local = new TreeMap<>(client);
+    local.entrySet().removeIf(it -> !isLocal(it.getKey(), it.getValue()));
+    return local;
+  }
+
+  private static boolean isLocal(String name, String value) {
+    return name.startsWith("config.providers")
+        || (name.startsWith("sasl.oauthbearer.")
+            && (name.endsWith(".file") || (name.endsWith(".url") && !value.matches("(?i)https?://[^,]*"))));
   }
 
   private static RowForm form(Setting source) {
@@ -65,31 +82,6 @@ public record KafkaSettings(Map<String, String> client, List<Source> sources, Li
     } catch (IllegalArgumentException wrong) {
       throw source.mistake("its times can't be read so", String.valueOf(wrong.getMessage()));
     }
-  }
-
-  private static List<Source> sources(Setting list) {
-    List<Source> sources = new ArrayList<>();
-    List<String> topics = new ArrayList<>();
-    for (Setting source : list.items()) {
-      source.allow(
-          "topic", "stream", "deadLetters", "rename", "timeUnit", "timeFormat", "timeZone");
-      sources.add(
-          new Source(
-              topic(source.get("topic")),
-              source.get("stream").text(),
-              topic(source.get("deadLetters")),
-              form(source)));
-      topics.add(source.get("topic").text());
-    }
-    for (int i = 0; i < sources.size(); i++) {
-      if (topics.indexOf(sources.get(i).topic()) < i
-          || topics.contains(sources.get(i).deadLetters())) {
-        throw list.items()
-            .get(i)
-            .mistake("a topic is used twice", "read each once, and read no dead letters");
-      }
-    }
-    return sources;
   }
 
   private static String topic(Setting setting) {

@@ -113,7 +113,7 @@ public record NodeConfig(
         root.find("listen").map(anyInterface::overriddenBy).orElse(anyInterface),
         deployment.topology(),
         new FileAddressBook(deploymentFile, version, deployment, file),
-        Connections.read(root, coordinator),
+        Connections.read(root, coordinator ? "" : siteOf(name, deployment.topology()).name()),
         root.find("retention")
             .map(kept -> RetentionSettings.read(kept, coordinator))
             .orElse(RetentionSettings.DEFAULT),
@@ -126,15 +126,17 @@ public record NodeConfig(
 
   /** This node's site, or for a coordinator its team. */
   public Group group() {
-    return isCoordinator()
-        ? topology.teamOf(name)
-        : topology.sites().get(Topology.indexOf(topology.sites(), name));
+    return isCoordinator() ? topology.teamOf(name) : siteOf(name, topology);
+  }
+
+  private static Group siteOf(String member, Topology topology) {
+    return topology.sites().get(Topology.indexOf(topology.sites(), member));
   }
 
   /** What must not reach a log. */
   public List<String> secrets() {
     List<String> secrets = new ArrayList<>(tokens.written());
-    connections.webhooks().forEach(webhook -> webhook.token().ifPresent(secrets::add));
+    connections.connectors().stream().flatMap(ConnectorSettings::secrets).forEach(secrets::add);
     return secrets;
   }
 

@@ -1,5 +1,10 @@
 package dev.insitu.host.config;
 
+import java.util.TreeMap;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.util.RawValue;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
@@ -31,7 +36,12 @@ final class Setting {
   private final List<Setting> items = new ArrayList<>();
 
   static Setting read(Path file) throws IOException {
-    try (JsonParser parser = JSON.createParser(Files.readAllBytes(file))) {
+    return read(file, Files.readAllBytes(file));
+  }
+
+  /** The path only names the text. */
+  static Setting read(Path file, byte[] text) throws IOException {
+    try (JsonParser parser = JSON.createParser(text)) {
       if (parser.nextToken() == null) {
         throw new ConfigException(file, 1, 1, "the file is empty", "write a JSON object");
       }
@@ -68,6 +78,20 @@ final class Setting {
     }
   }
 
+  private Setting(String name, Setting only) {
+    this.file = only.file;
+    this.label = only.label;
+    this.place = only.place;
+    this.kind = JsonToken.START_OBJECT;
+    this.text = "";
+    fields.put(name, only);
+  }
+
+  /** An object that has just this value, for a short form of a setting. */
+  Setting asField(String name) {
+    return new Setting(name, this);
+  }
+
   Map<String, Setting> fields() {
     expect(JsonToken.START_OBJECT, "an object", "write it as {\"name\": value, ...}");
     return fields;
@@ -93,6 +117,19 @@ final class Setting {
   Setting get(String name) {
     return find(name)
         .orElseThrow(() -> mistake(label + " lacks '" + name + "'", "add \"" + name + "\": ..."));
+  }
+
+  /** Without comments and places. */
+  JsonNode tree() {
+    JsonNodeFactory nodes = JsonNodeFactory.instance;
+    if (kind == JsonToken.START_OBJECT) {
+      ObjectNode object = nodes.objectNode();
+      new TreeMap<>(fields).forEach((name, field) -> object.set(name, field.tree()));
+      return object;
+    } else if (isList()) {
+      return nodes.arrayNode().addAll(items.stream().map(Setting::tree).toList());
+    }
+    return kind == JsonToken.VALUE_STRING ? nodes.textNode(text) : nodes.rawValueNode(new RawValue(text));
   }
 
   boolean isList() {

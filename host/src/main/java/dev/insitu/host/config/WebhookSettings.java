@@ -1,5 +1,15 @@
 package dev.insitu.host.config;
 
+import java.nio.file.Files;
+import java.util.stream.Collectors;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.io.IOException;
+import java.io.ByteArrayInputStream;
+import java.util.regex.Pattern;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import java.security.cert.CertificateFactory;
+import java.security.cert.CertificateException;
+import java.security.cert.Certificate;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.util.ArrayList;
@@ -12,44 +22,59 @@ import java.util.Optional;
  * @param name what its progress is kept under. It is empty for the setting {@code webhook}.
  * @param token what it presents there as {@code Authorization: Bearer}
  * @param fromOldest whether it also gets the records that were raised before it was set
+ * @param authority in PEM, the only certificates that the receiver's may be signed by
+ * @param mostAtOnce how many records of different keys may be on their way
  */
 public record WebhookSettings(
-    URI url, Optional<String> token, String name, AlertChoice choice, boolean fromOldest) {
-  /** Reads a node's {@code webhook} and its {@code webhooks}. */
-  static List<WebhookSettings> readAll(Setting node, boolean coordinator) {
-    List<WebhookSettings> all = new ArrayList<>();
-    node.find("webhook")
-        .ifPresent(
-            one ->
-                all.add(
-                    read(
-                        one.allow("url", "token", "rules", "minSeverity", "from"),
-                        "",
-                        coordinator)));
-    for (Setting item : node.find("webhooks").map(Setting::items).orElse(List.of())) {
-      Setting name = item.allow("name", "url", "token", "rules", "minSeverity", "from").get("name");
-      if (!name.text().matches("[\\w-]{1,64}")) {
-        throw name.mistake(
-            "this is no webhook's name", "use up to 64 letters, digits, '_' and '-'");
-      } else if (all.stream().anyMatch(other -> other.name().equals(name.text()))) {
-        throw name.mistake("'" + name.text() + "' is taken", "choose another name");
-      }
-      all.add(read(item, name.text(), coordinator));
-    }
-    return List.copyOf(all);
+    URI url, Optional<String> token, String name, AlertChoice choice, boolean fromOldest, Optional<String> authority, int mostAtOnce) {
+  static final List<String> FIELDS = List.of("url", "token", "rules", "minSeverity", "from", "authority", "atOnce");
+
+  private static final Pattern CERTIFICATE =
+ Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
+  private static final int USUAL_AT_ONCE = 16;
+  private static final int MOST_AT_ONCE = 64;
+
+  public WebhookSettings(URI url, Optional<String> token, String name, AlertChoice choice, boolean fromOldest) {
+    this(url, token, name, choice, fromOldest, Optional.empty(), USUAL_AT_ONCE);
   }
 
-  private static WebhookSettings read(Setting setting, String name, boolean coordinator) {
-    if (!coordinator) {
-      throw setting.mistake("a site has no alerts to post", "move this to the coordinators' files");
-    }
-
+  static WebhookSettings read(Setting setting, String name, boolean readsFiles) {
     return new WebhookSettings(
         url(setting.get("url")),
         setting.find("token").map(WebhookSettings::token),
         name,
         AlertChoice.read(setting),
-        setting.find("from").map(WebhookSettings::isOldest).orElse(false));
+        setting.find("from").map(WebhookSettings::isOldest).orElse(false),
+        setting.find("authority").map(it -> authority(it, readsFiles)),
+        setting.find("atOnce").map(it -> it.integer(1, MOST_AT_ONCE)).orElse(USUAL_AT_ONCE));
+  }
+
+  /** Those of {@link #authority}. */
+  public List<? extends Certificate> trusted() throws CertificateException {
+    return certificatesIn(authority.orElse(""));
+  }
+
+  private static List<? extends Certificate> certificatesIn(String pem) throws CertificateException {
+    return List.copyOf(
+        CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8))));
+  }
+
+  /** It keeps only the certificates, since a file may hold a key beside them. */
+  private static String authority(Setting setting, boolean readsFiles) {
+    try {
+      String text =
+          readsFiles && !setting.text().contains("-----BEGIN")
+              ? Files.readString(setting.readableFile(), ISO_8859_1)
+              : setting.text();
+      String pem =
+          CERTIFICATE.matcher(text).results().map(found -> found.group() + "\n").collect(Collectors.joining());
+      if (certificatesIn(pem).isEmpty()) {
+        throw new CertificateException();
+      }
+      return pem;
+    } catch (IOException | CertificateException unfit) {
+      throw setting.mistake("this holds no certificate", "give one in PEM, from -----BEGIN CERTIFICATE----- on");
+    }
   }
 
   private static boolean isOldest(Setting from) {

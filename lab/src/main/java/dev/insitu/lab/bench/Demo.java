@@ -1,5 +1,11 @@
 package dev.insitu.lab.bench;
 
+import java.util.concurrent.BlockingQueue;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.Map;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Comparator;
+import java.util.HashMap;
 import dev.insitu.lab.client.Answers;
 import dev.insitu.lab.client.Client;
 import dev.insitu.lab.client.Clock;
@@ -20,6 +26,8 @@ public final class Demo {
   private static final double FRAUDS_PER_MINUTE = 10;
   private static final long FRAUD_PACE_MS = 1_500;
   private static final long TALLY_GAP_MS = 500;
+  private static final long BAR_GAP_MS = 50;
+  private static final long BAR_PATIENCE_MS = 5_000;
   private static final long PROMPT_MS = 400;
   private static final long WARM_AFTER_MS = 3_000;
   private static final long LONGEST_WARM_UP_MS = 30_000;
@@ -36,6 +44,9 @@ public final class Demo {
   public interface Audience {
     void alert(Command.Alert alert, long seenAtMs);
 
+    /** This site now answers that the key is barred. */
+    void barred(Command.Alert alert, String site, long seenAtMs);
+
     void tally(Tally tally);
   }
 
@@ -43,6 +54,8 @@ public final class Demo {
   private final Client client;
   private final Audience audience;
   private final CentralCost central;
+  private final Map<String, String> listsByRule = new HashMap<>();
+  private final BlockingQueue<Command.Alert> barring = new LinkedBlockingQueue<>();
   private final LongAdder events = new LongAdder();
   private volatile long promptSinceMs = Time.MAX_TIME;
   private volatile boolean showing;
@@ -51,7 +64,13 @@ public final class Demo {
     this.cluster = cluster;
     this.client = new Client(cluster);
     this.audience = audience;
-    this.central = new CentralCost(Answers.rules(client.coordinators().get("/v1/rules")));
+    JsonNode rules = client.coordinators().get("/v1/rules");
+    this.central = new CentralCost(Answers.rules(rules));
+    for (JsonNode rule : rules.get("rules")) {
+      if (rule.has("action")) {
+        listsByRule.put(rule.get("name").asText(), rule.at("/action/list").asText());
+      }
+    }
   }
 
   /** Plays at this mean rate a site, until the time is up or the thread is interrupted. */
@@ -63,6 +82,7 @@ public final class Demo {
             .withFraudsPerMinute(FRAUDS_PER_MINUTE, FRAUD_PACE_MS);
     try (Crew crew = new Crew()) {
       crew.start(new LogReader(client, client.coordinators().members.get(0), this::seen));
+      crew.start(this::watchBars);
       new Load(client, crew, traffic, this::acknowledged).play(0);
       warmUp(crew);
       cluster.resetTraffic();
@@ -98,6 +118,30 @@ public final class Demo {
   private void seen(String coordinator, long offset, Command.Published record, long atMs) {
     if (showing && record instanceof Command.Alert alert) {
       audience.alert(alert, atMs);
+      if (!alert.revision() && listsByRule.containsKey(alert.rule())) {
+        barring.add(alert);
+      }
+    }
+  }
+
+  /** Asks as a switch would, at a site that the alert shows no call of if there is one. */
+  private void watchBars() throws IOException, InterruptedException {
+    while (true) {
+      Command.Alert alert = barring.take();
+      String site =
+          client.sites().stream()
+              .min(Comparator.comparing(it -> alert.evidence().stream().anyMatch(call -> call.event().site().equals(it))))
+              .orElseThrow();
+      String path = "/v1/lists/" + listsByRule.get(alert.rule()) + "/" + alert.key();
+      for (long untilMs = Clock.nowMs() + BAR_PATIENCE_MS; Clock.nowMs() < untilMs; ) {
+        try {
+          client.site(site).get(path);
+          audience.barred(alert, site, Clock.nowMs());
+          break;
+        } catch (Client.Refused notYet) {
+          Thread.sleep(BAR_GAP_MS);
+        }
+      }
     }
   }
 }

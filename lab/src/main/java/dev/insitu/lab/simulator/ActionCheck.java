@@ -1,5 +1,9 @@
 package dev.insitu.lab.simulator;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import dev.insitu.alertlog.store.CommandRouter;
+import dev.insitu.alertlog.store.StateHandler;
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.casework.Casework;
@@ -33,7 +37,7 @@ import java.util.function.Consumer;
  * Holds each alert's action against the committed commands. It replays them one by one, sees what
  * each does to the entries, and works out by itself what every alert had to do.
  */
-final class ActionCheck {
+final class ActionCheck implements StateHandler {
   private static final long HOUR_MS = 3_600_000;
 
   private record Place(String list, String entry) {}
@@ -52,6 +56,9 @@ final class ActionCheck {
   private final Map<String, List<Long>> addedMs = new HashMap<>();
   private final Map<Result, Integer> results = new EnumMap<>(Result.class);
 
+  private final Deque<Command> ahead = new ArrayDeque<>();
+  private Runnable afterCommand = () -> {};
+
   private ActionCheck(World world, Consumer<String> breaches) {
     this.log = Casework.openLog(world.topology, new InMemoryStore());
     this.breaches = breaches;
@@ -60,32 +67,44 @@ final class ActionCheck {
   /** Returns how often each result has occurred. */
   static Map<Result, Integer> run(World world, Consumer<String> breaches) {
     ActionCheck check = new ActionCheck(world, breaches);
-    world.alertLog.entries().forEach(entry -> CommandCodec.decode(entry).forEach(check::replay));
+    check.log.extend(parts -> check);
+    for (byte[] entry : world.alertLog.entries()) {
+      check.ahead.addAll(CommandCodec.decode(entry));
+      check.lookAhead();
+      check.log.apply(check.log.appliedIndex() + 1, entry);
+    }
     check.compareWith(world);
     return check.results;
   }
 
-  private void replay(Command command) {
-    CommandBody body =
-        command instanceof Command.Envelope it ? it.body() : CommandBody.getDefaultInstance();
-    if (command instanceof Command.Alert alert) {
-      replay(alert);
+  @Override
+  public void register(CommandRouter router) {}
+
+  @Override
+  public void onCommandWritten() {
+    afterCommand.run();
+    lookAhead();
+  }
+
+  private void lookAhead() {
+    Command next = ahead.poll();
+    CommandBody body = next instanceof Command.Envelope it ? it.body() : CommandBody.getDefaultInstance();
+    afterCommand = () -> {};
+    if (next instanceof Command.Alert alert) {
+      expect(alert);
     } else if (body.hasEditList()) {
-      replay(body.getEditList());
+      expect(body.getEditList());
     } else if (body.hasCommitListUpload()) {
-      replay(body.getCommitListUpload());
-    } else {
-      apply(command);
-    }
-    if (body.hasExpireListEntries()) {
+      String list = body.getCommitListUpload().getList();
+      ListVersion before = log.lists().head(list).getVersion();
+      afterCommand = () -> notePut(list, before);
+    } else if (body.hasExpireListEntries()) {
       long atMs = body.getExpireListEntries().getAtMs();
-      owedUntilMs
-          .entrySet()
-          .removeIf(owed -> owed.getValue() <= atMs && find(owed.getKey()).isEmpty());
+      afterCommand = () -> owedUntilMs.entrySet().removeIf(owed -> owed.getValue() <= atMs && find(owed.getKey()).isEmpty());
     }
   }
 
-  private void replay(EditList edit) {
+  private void expect(EditList edit) {
     for (ListEntry entry : edit.hasEntry() ? List.of(edit.getEntry()) : edit.getSeveralList()) {
       Place place = new Place(edit.getList(), entry.getText());
       if (!entry.getPresent() && find(place).isPresent()) {
@@ -96,35 +115,32 @@ final class ActionCheck {
         owedUntilMs.computeIfPresent(place, (same, old) -> endOf(entry));
       }
     }
-    apply(ListCommands.edit(edit.toBuilder()));
   }
 
-  private void replay(CommitListUpload commit) {
-    ListVersion before = log.lists().head(commit.getList()).getVersion();
-    apply(ListCommands.commit(commit.toBuilder()));
-    ListVersion after = log.lists().head(commit.getList()).getVersion();
+  private void notePut(String list, ListVersion before) {
+    ListVersion after = log.lists().head(list).getVersion();
     for (Place place : List.copyOf(owedUntilMs.keySet())) {
-      if (place.list().equals(commit.getList()) && !after.equals(before) && find(place).isEmpty()) {
+      if (place.list().equals(list) && !after.equals(before) && find(place).isEmpty()) {
         owedUntilMs.remove(place);
         dropped.add(place);
       }
     }
     dropped.stream()
-        .filter(place -> place.list().equals(commit.getList()) && !after.equals(before))
+        .filter(place -> place.list().equals(list) && !after.equals(before))
         .forEach(place -> removedMs.put(place, after.getChangedMs()));
   }
 
-  private void replay(Command.Alert alert) {
+  private void expect(Command.Alert alert) {
     Action action =
         log.ruleOf(alert).flatMap(Rule::action).filter(any -> !alert.revision()).orElse(null);
     Place place = new Place(action == null ? Bars.LIST : action.list(), alert.key());
     Optional<ListEntry> before = alert.key().isEmpty() ? Optional.empty() : find(place);
     ListVersion version = log.lists().head(place.list()).getVersion();
-    long offset = log.records().nextOffset();
-    apply(alert);
+    long offset = log.records().written();
+    afterCommand = () -> {
     ActionOutcome outcome =
         log.records().find(offset).orElse(null) instanceof Command.Alert it ? it.action() : null;
-    boolean isDue = action != null && log.records().nextOffset() > offset;
+    boolean isDue = action != null && log.records().written() > offset;
     require(isDue == (outcome != null), alert, "has an action, or lacks one");
     if (outcome == null || !ActionResults.hasActed(outcome)) {
       require(
@@ -136,6 +152,7 @@ final class ActionCheck {
       results.merge(outcome.getResult(), 1, Integer::sum);
       judge(alert, action, outcome.getResult(), before);
     }
+    };
   }
 
   private void judge(
@@ -202,6 +219,12 @@ final class ActionCheck {
     owedUntilMs.keySet().stream()
         .filter(place -> find(place).isEmpty())
         .forEach(place -> breaches.accept(place + " has gone before its time"));
+    for (CoordinatorMachine machine : world.coordinators) {
+      AlertLogStateMachine theirs = machine.coordinator().alertLog();
+      if (theirs.appliedIndex() == log.appliedIndex() && !List.copyOf(theirs.lists().heads()).equals(List.copyOf(log.lists().heads()))) {
+        breaches.accept(machine.name + " has other lists than its log gives");
+      }
+    }
     Set<Place> all = new HashSet<>(owedUntilMs.keySet());
     all.addAll(removedMs.keySet());
     world.sites.forEach(
@@ -217,10 +240,6 @@ final class ActionCheck {
             }
           }
         });
-  }
-
-  private void apply(Command command) {
-    log.apply(log.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
   }
 
   private Optional<ListEntry> find(Place place) {

@@ -1,5 +1,6 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.server.connect.ConnectorService;
 import dev.insitu.alertlog.catalog.RuleSet;
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.dispatch.Progress;
@@ -178,7 +179,7 @@ final class CoordinatorMonitor {
                     : Optional.of(filesDisagree ? FILES_DISAGREE : NO_ACTIVE_LOCATION));
   }
 
-  Optional<String> warning() {
+  Optional<String> warning(ConnectorService connectors) {
     return coordinator.liveness().isDrained()
         ? Optional.of("it is drained, and can be stopped and removed")
         : Stream.of(
@@ -186,21 +187,14 @@ final class CoordinatorMonitor {
                 actions.warning(runtime.nowMs()).filter(any -> active),
                 whyFileIsBehind(),
                 whyFileIsAhead(),
-                whyAConnectorIsIdle())
+                whyAConnectorIsIdle(connectors))
             .flatMap(Optional::stream)
             .reduce((first, second) -> first + "; " + second);
   }
 
-  private Optional<String> whyAConnectorIsIdle() {
+  private Optional<String> whyAConnectorIsIdle(ConnectorService connectors) {
     Set<String> known = logService.state().ruleSet().named().keySet();
-    return runtime
-        .config()
-        .connections()
-        .chosenRules()
-        .filter(name -> ready && !known.contains(name))
-        .findFirst()
-        .map(
-            name -> "one of its connectors chooses the rule " + name + ", which the cluster lacks");
+    return connectors.warning(name -> !ready || known.contains(name));
   }
 
   private Optional<String> whyFileIsBehind() {

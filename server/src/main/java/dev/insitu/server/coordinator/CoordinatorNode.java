@@ -99,8 +99,8 @@ public final class CoordinatorNode implements Role {
   }
 
   @Override
-  public List<Connector> connectors() {
-    return service.connectors();
+  public void startConnectors() {
+    service.connectors().start();
   }
 
   @Override
@@ -246,7 +246,7 @@ public final class CoordinatorNode implements Role {
 
   @Override
   public Optional<String> warning() {
-    return monitor.warning().or(lostLists::warning);
+    return monitor.warning(service.connectors()).or(lostLists::warning);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.server.connect.ConnectorService;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -96,6 +97,7 @@ final class CoordinatorService implements CoordinatorApi {
   private final CaseService cases;
   private final AuditService audit;
   private final TokenService tokens;
+  private final ConnectorService connectors;
   private final OverviewCollector overviews;
   private final InvestigationService investigations;
   private final BacktestService backtests;
@@ -125,6 +127,7 @@ final class CoordinatorService implements CoordinatorApi {
     audit = new AuditService(runtime, logService.state());
     ChangeService changes = new ChangeService(runtime, logService.state(), audit);
     tokens = new TokenService(runtime, logService.state(), changes);
+    connectors = new ConnectorService(runtime, logService.state(), changes, this, logService::progressOf);
     ruleChanges = new RuleChanges(runtime, this::alertLog, changes);
     lists = new ListService(runtime, this::alertLog, changes);
     backups = new BackupService(runtime, logService, audit);
@@ -162,6 +165,8 @@ final class CoordinatorService implements CoordinatorApi {
       answer(from, envelope.body().getCatalogQuestion());
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasForcedVote()) {
       audit.receive(from, envelope.body().getForcedVote());
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasSiteConnectors()) {
+      connectors.receive(from, envelope.body().getSiteConnectors());
     } else {
       return false;
     }
@@ -200,6 +205,7 @@ final class CoordinatorService implements CoordinatorApi {
   }
 
   void close() {
+    connectors.close();
     lists.close();
     investigations.close();
     backtests.close();
@@ -250,19 +256,8 @@ final class CoordinatorService implements CoordinatorApi {
         .toList();
   }
 
-  List<Connector> connectors() {
-    Connections connections = runtime.config().connections();
-    List<Connector> connectors = new ArrayList<>();
-    for (KafkaSettings kafka : connections.kafka().stream().toList()) {
-      for (KafkaSettings.Sink sink : kafka.alerts()) {
-        // No webhook's name has a colon.
-        Webhook.Progress progress = logService.progressOf("kafka:" + sink.topic());
-        connectors.add(new KafkaSink(kafka, sink, this, () -> runtime.log().barrier(), progress));
-      }
-    }
-    connections
-        .webhooks()
-        .forEach(it -> connectors.add(new Webhook(it, this, logService::progressOf)));
+  @Override
+  public ConnectorService connectors() {
     return connectors;
   }
 

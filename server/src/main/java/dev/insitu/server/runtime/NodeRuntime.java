@@ -167,7 +167,8 @@ public final class NodeRuntime implements AutoCloseable {
       NativeCodecs.unpackInto(config.data().resolve("scratch-codecs"));
     }
     connectorRunner =
-        new ConnectorRunner(role.connectors(), this::leadsLog, this::nowMs, metrics.registry());
+        new ConnectorRunner(List.of(), this::leadsLog, this::nowMs, metrics.registry());
+    role.startConnectors();
     InetSocketAddress address = config.listen().http().resolve();
     http =
         role.serve(
@@ -423,6 +424,10 @@ public final class NodeRuntime implements AutoCloseable {
 
   public Identities identities() {
     return identities;
+  }
+
+  public ConnectorRunner connectors() {
+    return connectorRunner;
   }
 
   public Links links() {

@@ -20,8 +20,8 @@ public interface Role {
   /** Called once, on the thread that starts the node. */
   HttpServer serve(HttpServer.Settings settings) throws IOException;
 
-  /** What it runs while it leads its log. Called once, on the thread that starts the node. */
-  List<Connector> connectors();
+  /** Begins to give {@link NodeRuntime#connectors} what it runs while it leads its log. */
+  void startConnectors();
 
   /**
    * Sees each message first, on the links' thread, and returns whether it has taken it. Signs of

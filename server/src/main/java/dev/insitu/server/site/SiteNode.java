@@ -1,5 +1,6 @@
 package dev.insitu.server.site;
 
+import dev.insitu.server.connect.SiteSources;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
@@ -134,6 +135,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final LookupServer lookups = new LookupServer(System::nanoTime);
   private final BacktestWorker backtests;
   private final Freshness freshness;
+  private final SiteSources sources;
   private boolean leading;
   private long polledMs;
   private long attentiveUntilMs = Long.MIN_VALUE;
@@ -173,6 +175,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     site.keepArchivesIn(archives);
     freshness = new Freshness(() -> runtime.log().barrier(), runtime::monotonicMs);
     catalogQuestions = new CatalogQuestions(runtime);
+    sources =
+        new SiteSources(
+            runtime,
+            this::level,
+            (kafka, source) -> new KafkaSource(kafka, source, this, () -> runtime.askUpToDate(site::bookmarks), catalogQuestions));
     forcedVotes = new ForcedVotes(runtime);
     senders = new SenderWitnesses(runtime, site);
     backtests =
@@ -225,16 +232,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   @Override
-  public List<Connector> connectors() {
-    List<Connector> connectors = new ArrayList<>();
-    for (KafkaSettings kafka : runtime.config().connections().kafka().stream().toList()) {
-      for (KafkaSettings.Source source : kafka.sources()) {
-        connectors.add(
-            new KafkaSource(
-                kafka, source, this, () -> runtime.askUpToDate(site::bookmarks), catalogQuestions));
-      }
-    }
-    return connectors;
+  public void startConnectors() {
+    sources.start();
   }
 
   @Override
@@ -348,6 +347,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       lookUp(from, envelope.body().getEventQuestions());
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasCatalogAnswer()) {
       catalogQuestions.receive(from, envelope.body().getCatalogAnswer());
+    } else if (message instanceof Message.Envelope envelope && envelope.body().hasSiteConnectors()) {
+      sources.receive(from, envelope.body().getSiteConnectors());
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasForcedVote()) {
       witnessThread.execute(() -> forcedVotes.confirm(from, envelope.body().getForcedVote()));
     } else if (message instanceof Message.Envelope envelope
@@ -456,6 +457,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public void close() {
+    sources.close();
     witnessThread.close();
     pages.close();
     listPages.close();
@@ -513,7 +515,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public Optional<String> warning() {
-    return gate.warning().or(tooOldRows::warning);
+    return gate.warning().or(tooOldRows::warning).or(sources::warning);
   }
 
   @Override

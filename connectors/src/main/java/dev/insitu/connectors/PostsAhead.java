@@ -1,0 +1,197 @@
+package dev.insitu.connectors;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.Set;
+import dev.insitu.alertlog.records.AlertFilter;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import dev.insitu.alertlog.records.AlertPage;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.util.concurrent.ExecutorService;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.host.config.WebhookSettings;
+import java.util.Iterator;
+import dev.insitu.api.routes.CoordinatorApi;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.HashSet;
+import java.util.Objects;
+import java.io.IOException;
+/**
+ * Posts the records that follow the one whose turn it is, so that different keys go side by side.
+ * A record leaves only once all earlier ones of its key have been accepted or set aside, and a gap
+ * passes no record and is passed by none. The {@link Webhook} still takes the answers in the log's
+ * order, so its progress stays one offset. Only its thread may call this.
+ */
+final class PostsAhead implements AutoCloseable {
+  /** It begins with few, and goes back to fewer when a receiver fails or is slow. */
+  private static final int FIRST_AT_ONCE = 4;
+
+  private static final int FEWEST_AT_ONCE = 2;
+  private static final long SLOW_MS = Connector.TIMEOUT_MS / 4;
+
+  /** A record that has failed out of its turn is not tried again sooner, until it is its turn. */
+  private static final long AGAIN_MS = 1_000;
+
+  /** Gives the status of the answer. Any thread may call it. */
+  interface Sender {
+    int post(AlertPage.Item item) throws IOException;
+  }
+
+  private record Answer(int status, @Nullable IOException failure, long tookMs) {
+    boolean isAccepted() {
+      return Webhook.isAccepted(status);
+    }
+  }
+
+  private static final class Post {
+    final AlertPage.Item item;
+    @Nullable CompletableFuture<Answer> underWay;
+    @Nullable Answer last;
+    long againMs = Long.MIN_VALUE;
+    boolean mayHaveArrived;
+
+    Post(AlertPage.Item item) {
+      this.item = item;
+    }
+
+    boolean isAccepted() {
+      return last != null && last.isAccepted();
+    }
+  }
+
+  private final CoordinatorApi coordinator;
+  private final WebhookSettings settings;
+  private final Sender sender;
+  private final ExecutorService threads = Executors.newCachedThreadPool(new DefaultThreadFactory("webhook", true));
+  private final Semaphore news = new Semaphore(0);
+
+  /** By offset, all chosen records from the one whose turn it is up to {@link #readUntil}. */
+  private final NavigableMap<Long, Post> window = new TreeMap<>();
+
+  private long readUntil;
+  private @Nullable CompletableFuture<AlertPage> reading;
+  private int atOnce = FIRST_AT_ONCE;
+
+  PostsAhead(CoordinatorApi coordinator, WebhookSettings settings, Sender sender) {
+    this.coordinator = coordinator;
+    this.settings = settings;
+    this.sender = sender;
+  }
+
+  /**
+   * Posts the record whose turn it is, unless it has been accepted already, and gives the status.
+   *
+   * @param room how many records may be accepted from this one on, before the log must know of it
+   */
+  int post(AlertPage.Item item, int room) throws IOException, InterruptedException {
+    if (!window.containsKey(item.offset())) {
+      window.clear();
+      window.put(item.offset(), new Post(item));
+      readUntil = item.offset() + 1;
+      reading = null;
+    }
+    window.headMap(item.offset()).clear();
+    Post own = window.firstEntry().getValue();
+    if (own.underWay == null && !own.isAccepted()) {
+      if (settings.mostAtOnce() == 1 || !(item.record() instanceof Command.Alert)) {
+        return sender.post(item);
+      }
+      start(own);
+    }
+    while (own.underWay != null) {
+      read(room);
+      startOthers(room);
+      var unused = news.tryAcquire(Connector.POLL_MS, TimeUnit.MILLISECONDS);
+      news.drainPermits();
+      window.values().forEach(this::collect);
+    }
+    Answer answer = Objects.requireNonNull(own.last);
+    if (answer.failure() != null) {
+      throw answer.failure();
+    }
+    return answer.status();
+  }
+
+  /** Whether a post of this record has had no answer from the receiver itself. */
+  boolean mayHaveArrived(long offset) {
+    Post post = window.get(offset);
+    return post != null && post.mayHaveArrived;
+  }
+
+  /** A read that fails is left to the webhook's own. */
+  private void read(int room) {
+    if (reading != null && reading.isDone()) {
+      AlertPage page = reading.join();
+      reading = null;
+      page.items().stream()
+          .filter(item -> AlertTail.isChosen(item, settings.choice(), coordinator))
+          .forEach(item -> window.put(item.offset(), new Post(item)));
+      readUntil = Math.max(readUntil, page.next());
+    }
+    if (reading == null && window.size() < room) {
+      long from = readUntil;
+      reading =
+          CompletableFuture.completedFuture(from)
+              .thenCompose(offset -> coordinator.records(AlertFilter.ALL, offset, room, Connector.POLL_MS))
+              .exceptionally(failure -> new AlertPage(List.of(), from));
+      var unused = reading.thenAccept(page -> news.release(page.next() > from ? 1 : 0));
+    }
+  }
+
+  private void startOthers(int room) {
+    long free = Math.min(atOnce, settings.mostAtOnce()) - window.values().stream().filter(post -> post.underWay != null).count();
+    Set<String> waitingKeys = new HashSet<>();
+    Iterator<Post> posts = window.values().iterator();
+    for (int place = 0; place < room && free > 0 && posts.hasNext(); place++) {
+      Post post = posts.next();
+      if (!(post.item.record() instanceof Command.Alert alert)) {
+        return;
+      } else if (!post.isAccepted()
+          && waitingKeys.add(alert.key())
+          && post.underWay == null
+          && coordinator.monotonicMs() >= post.againMs) {
+        start(post);
+        free--;
+      }
+    }
+  }
+
+  private void start(Post post) {
+    post.underWay = CompletableFuture.supplyAsync(() -> send(post.item), threads);
+    var unused = post.underWay.whenComplete((answer, bug) -> news.release());
+  }
+
+  private Answer send(AlertPage.Item item) {
+    long beganMs = coordinator.monotonicMs();
+    try {
+      return new Answer(sender.post(item), null, coordinator.monotonicMs() - beganMs);
+    } catch (IOException failure) {
+      return new Answer(0, failure, 0);
+    } catch (RuntimeException failure) {
+      return new Answer(0, new IOException(failure), 0);
+    }
+  }
+
+  private void collect(Post post) {
+    if (post.underWay != null && post.underWay.isDone()) {
+      Answer answer = post.underWay.join();
+      post.underWay = null;
+      post.last = answer;
+      post.againMs = coordinator.monotonicMs() + AGAIN_MS;
+      post.mayHaveArrived |= answer.failure() != null || Webhook.isFromAGateway(answer.status());
+      atOnce =
+          answer.isAccepted() && answer.tookMs() < SLOW_MS
+              ? Math.min(settings.mostAtOnce(), atOnce + 1)
+              : Math.max(FEWEST_AT_ONCE, atOnce / 2);
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdown();
+  }
+}

@@ -1,0 +1,242 @@
+package dev.insitu.server.connect;
+
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.CompletableFuture;
+import java.util.Set;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.server.change.ChangeTry;
+import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.protocol.proto.StoredConnector;
+import dev.insitu.connectors.Webhook;
+import dev.insitu.connectors.KafkaSink;
+import java.util.function.Supplier;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.host.config.KafkaSettings;
+import dev.insitu.api.routes.ChangeRequest;
+import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.server.runtime.CoreThread;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.host.config.ConnectorSettings;
+import dev.insitu.server.runtime.NodeRuntime;
+import dev.insitu.protocol.proto.CommandBody;
+import java.util.function.Function;
+import dev.insitu.api.routes.CoordinatorApi;
+import java.util.function.Predicate;
+import dev.insitu.rules.Schema;
+import dev.insitu.api.routes.ConnectorsApi;
+import dev.insitu.api.http.FeatureGate;
+import dev.insitu.api.routes.Act;
+import dev.insitu.connectors.Connector;
+import dev.insitu.protocol.proto.SiteConnectors;
+import java.util.List;
+import java.util.Optional;
+import dev.insitu.server.change.ChangeService;
+import dev.insitu.api.http.Problem;
+import java.util.Map;
+import java.util.stream.Stream;
+import dev.insitu.alertlog.change.ConnectorRows;
+import dev.insitu.server.change.Change;
+
+/** Keeps the cluster's connectors in the coordinators' log, and runs those that carry alerts. */
+public final class ConnectorService implements ConnectorsApi, AutoCloseable {
+  private static final long POLL_MS = 200;
+
+  private final NodeRuntime runtime;
+  private final AlertLogStateMachine state;
+  private final ChangeService changes;
+  private final CoordinatorApi coordinator;
+  private final Function<String, Webhook.Progress> progress;
+  private final NodeConnectors own;
+  private final SourceSender sources;
+  private final CoreThread thread;
+  private final Semaphore room = new Semaphore(4_096);
+  private CompletableFuture<?> offering = CompletableFuture.completedFuture(true);
+
+  /**
+   * @param progress gives what the log keeps of a connector's progress under a name
+   */
+  public ConnectorService(
+      NodeRuntime runtime,
+      AlertLogStateMachine state,
+      ChangeService changes,
+      CoordinatorApi coordinator,
+      Function<String, Webhook.Progress> progress) {
+    this.runtime = runtime;
+    this.state = state;
+    this.changes = changes;
+    this.coordinator = coordinator;
+    this.progress = progress;
+    own = new NodeConnectors(runtime, (settings, row, all) -> make(settings, row));
+    thread = runtime.newThread("connectors");
+    sources = new SourceSender(runtime, state, this::logNews, thread);
+  }
+
+  public void start() {
+    thread.repeat(POLL_MS, this::poll);
+  }
+
+  /** No webhook's name has a colon or an at sign. */
+  private Connector make(ConnectorSettings settings, StoredConnector row) {
+    if (settings.webhook().isPresent()) {
+      String suffix = row.getFollowsDeletion() ? "@" + row.getCreatedMs() : "";
+      return new Webhook(settings.webhook().get(), row.getCreatedMs(), coordinator, name -> progress.apply(name + suffix));
+    }
+    KafkaSettings kafka = settings.kafka().orElseThrow();
+    KafkaSettings.Sink sink = kafka.alerts().get(0);
+    return new KafkaSink(kafka, sink, coordinator, () -> runtime.log().barrier(), progress.apply("kafka:" + sink.topic()));
+  }
+
+  /** A log that is being replayed has connectors that were deleted long ago. */
+  private void poll() {
+    if (!runtime.log().isCaughtUp() || !runtime.clock().isSet()) {
+      return;
+    }
+    own.follow(state.connectors().all().stream().filter(row -> row.getSite().isEmpty()).toList());
+    if (isKept()) {
+      sources.poll();
+      if (offering.isDone() && !newsAmong(own.offers()).isEmpty()) {
+        offering = logNews(own.offers());
+      }
+    }
+  }
+
+  private boolean isKept() {
+    return state.catalog().level().allows(FeatureLevel.V15);
+  }
+
+  private List<StoredConnector> newsAmong(List<StoredConnector> offers) {
+    return offers.stream().filter(it -> ConnectorRows.taken(state.connectors().all(), it).isPresent()).toList();
+  }
+
+  /** Completes once this node has applied them. */
+  private CompletableFuture<?> logNews(List<StoredConnector> offers) {
+    List<Command> entry =
+        newsAmong(offers).stream()
+            .<Command>map(row -> new Command.Envelope(CommandBody.newBuilder().setOfferConnector(row).build()))
+            .toList();
+    return entry.isEmpty()
+        ? CompletableFuture.completedFuture(true)
+        : runtime.log().append(CommandCodec.encode(entry)).thenCompose(logged -> runtime.log().barrier());
+  }
+
+  /** Any thread may call it. What is dropped will be repeated. */
+  public void receive(String member, SiteConnectors theirs) {
+    if (runtime.log().isCaughtUp() && runtime.clock().isSet() && isKept() && room.tryAcquire()) {
+      thread.execute(
+          () -> {
+            room.release();
+            sources.receive(member, theirs);
+          });
+    }
+  }
+
+  /** Any thread may ask. */
+  public Optional<String> warning(Predicate<String> isRule) {
+    return own.warning()
+        .or(
+            () ->
+                own.running().stream()
+                    .flatMap(ConnectorSettings::chosenRules)
+                    .filter(isRule.negate())
+                    .sorted()
+                    .findFirst()
+                    .map("one of its connectors chooses the rule %s, which the cluster lacks"::formatted));
+  }
+
+  @Override
+  public CompletableFuture<List<Listed>> all() {
+    return whenUpToDate(() -> state.connectors().live().stream().map(ConnectorService::listed).toList());
+  }
+
+  @Override
+  public CompletableFuture<Listed> put(ConnectorSettings settings, ChangeRequest request) {
+    return whenUpToDate(
+            () -> {
+              requireFit(settings);
+              StoredConnector row = NodeConnectors.rowOf(settings, runtime.nowMs()).build();
+              return change(row, "put", settings.shown().without("authority").toString(), request)
+                  .thenApply(made -> listed(state.connectors().named(row.getName()).orElse(row)));
+            })
+        .thenCompose(Function.identity());
+  }
+
+  @Override
+  public CompletableFuture<?> delete(String name, ChangeRequest request) {
+    return whenUpToDate(
+            () -> {
+              StoredConnector.Builder row =
+                  StoredConnector.newBuilder()
+                      .setName(name)
+                      .setSite(state.connectors().named(name).map(StoredConnector::getSite).orElse(""))
+                      .setChangedMs(runtime.nowMs());
+              return change(row.build(), "delete", "", request);
+            })
+        .thenCompose(Function.identity());
+  }
+
+  private void requireFit(ConnectorSettings settings) {
+    if (!settings.site().isEmpty() && !runtime.topology().siteList().names().contains(settings.site())) {
+      throw Problem.badRequest("the cluster has no site '" + settings.site() + "'");
+    }
+    for (KafkaSettings.Source source : settings.sources().toList()) {
+      if (Schema.named(source.stream(), state.catalog().streams()).isEmpty()) {
+        throw Problem.badRequest("the cluster has no stream '" + source.stream() + "'");
+      }
+    }
+    Stream<ConnectorSettings> beside =
+        state.connectors().live().stream()
+            .filter(row -> row.getSite().equals(settings.site()) && !row.getName().equals(settings.name()))
+            .map(NodeConnectors::settingsOf);
+    if (settings.feeds(settings) || beside.anyMatch(it -> it.feeds(settings) || settings.feeds(it))) {
+      throw Problem.badRequest("a site must not read its own dead letters");
+    }
+    Set<String> local = settings.kafka().map(KafkaSettings::localProperties).orElse(Map.of()).keySet();
+    if (!local.isEmpty()) {
+      throw Problem.badRequest(String.join(" and ", local) + " could send a node's files to others, so only a node's own node.json may say that");
+    }
+  }
+
+  private CompletableFuture<?> change(StoredConnector row, String verb, String detail, ChangeRequest request) {
+    Change change =
+        new Change(
+            verb + " " + row.getSettings(),
+            List.of(new Command.Envelope(CommandBody.newBuilder().setSetConnector(row).build())),
+            List.of(new Act(request.by(), Act.Kind.CONNECTOR, row.getName(), verb, detail)),
+            refusal -> explain(row.getName(), refusal));
+    return changes
+        .submit(request, "connector " + row.getName(), change)
+        .thenCompose(logged -> whenUpToDate(() -> logged))
+        .thenAccept(ChangeTry::throwIfRefused);
+  }
+
+  private static Problem explain(String name, ChangeOutcome refusal) {
+    return switch (refusal) {
+      case CHANGE_NO_SUCH_CONNECTOR -> ConnectorsApi.noSuchConnector(name);
+      case CHANGE_CONNECTOR_CONFLICT ->
+          Problem.conflict("another connector has this topic, or has this name and runs elsewhere; delete that one first");
+      case CHANGE_TOO_MANY_CONNECTORS ->
+          Problem.conflict("the coordinators, and each site, have at most " + ConnectorRows.MOST_IN_ONE_PLACE + " connectors");
+      default -> throw new IllegalArgumentException("no connector is refused with " + refusal);
+    };
+  }
+
+  private <T> CompletableFuture<T> whenUpToDate(Supplier<T> question) {
+    return runtime
+        .askUpToDate(state::catalog)
+        .thenApplyAsync(
+            catalog -> {
+              FeatureGate.require(catalog, FeatureLevel.V15, "connectors of the whole cluster");
+              return question.get();
+            },
+            thread);
+  }
+
+  private static Listed listed(StoredConnector row) {
+    return new Listed(row.getName(), NodeConnectors.settingsOf(row).shown(), row.getChangedMs(), row.getFromFile());
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+}

@@ -1,0 +1,146 @@
+package dev.insitu.server.connect;
+
+import java.util.function.Supplier;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.proto.MessageBody;
+import dev.insitu.protocol.proto.StoredConnector;
+import dev.insitu.host.DataFormat;
+import org.slf4j.Logger;
+import dev.insitu.host.config.KafkaSettings;
+import org.slf4j.LoggerFactory;
+import java.util.Base64;
+import java.util.function.BiFunction;
+import java.nio.file.Files;
+import dev.insitu.server.runtime.CoreThread;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.host.config.ConnectorSettings;
+import dev.insitu.host.config.Tokens;
+import dev.insitu.server.runtime.NodeRuntime;
+import dev.insitu.connectors.Connector;
+import java.util.ArrayList;
+import dev.insitu.protocol.proto.SiteConnectors;
+import java.util.List;
+import java.util.Optional;
+import dev.insitu.alertlog.change.ConnectorRows;
+import java.nio.file.Path;
+import java.io.IOException;
+/**
+ * A member's copy of its site's connectors. It lies in the data folder, so that any member can run
+ * them while the site is cut off. The member compares it with a gateway's after each start, and
+ * otherwise only when a gateway asks. It has a thread of its own.
+ */
+public final class SiteSources implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SiteSources.class);
+  private static final String FILE = "connectors";
+  private static final long POLL_MS = 500;
+  private static final long ASK_AGAIN_MS = 5_000;
+
+  private final NodeRuntime runtime;
+  private final Supplier<FeatureLevel> level;
+  private final NodeConnectors connectors;
+  private final CoreThread thread;
+  private List<StoredConnector> rows;
+  private List<StoredConnector> saved;
+  private boolean isAnswered;
+  private long askMs = Long.MIN_VALUE;
+  private int asked;
+
+  public SiteSources(
+      NodeRuntime runtime, Supplier<FeatureLevel> level, BiFunction<KafkaSettings, KafkaSettings.Source, Connector> maker) {
+    this.runtime = runtime;
+    this.level = level;
+    connectors =
+        new NodeConnectors(
+            runtime,
+            (settings, row, all) ->
+                maker.apply(
+                    new KafkaSettings(settings.kafka().orElseThrow().client(), all.stream().flatMap(ConnectorSettings::sources).toList(), List.of()),
+                    settings.sources().findAny().orElseThrow()));
+    thread = runtime.newThread("connectors");
+    rows = read();
+    saved = rows;
+  }
+
+  public void start() {
+    thread.repeat(POLL_MS, this::poll);
+  }
+
+  private void poll() {
+    if (!runtime.clock().isSet()) {
+      return;
+    }
+    connectors.follow(rows);
+    save();
+    if (!isAnswered && level.get().allows(FeatureLevel.V15) && runtime.monotonicMs() >= askMs) {
+      askMs = runtime.monotonicMs() + ASK_AGAIN_MS;
+      List<String> gateways = new ArrayList<>(runtime.topology().peersOf(runtime.config().name()));
+      gateways.retainAll(runtime.topology().coordinators());
+      if (!gateways.isEmpty()) {
+        send(gateways.get(asked++ % gateways.size()), false);
+      }
+    }
+  }
+
+  /** Any thread may call it. */
+  public void receive(String from, SiteConnectors theirs) {
+    if (runtime.topology().coordinators().contains(from) && runtime.clock().isSet()) {
+      thread.execute(
+          () -> {
+            // The coordinators have seen to it that their rows don't clash.
+            rows = ConnectorRows.merged(theirs.getConnectorsList(), rows);
+            isAnswered |= theirs.getAnswer();
+            poll();
+            if (!theirs.getAnswer() && saved.equals(rows)) {
+              send(from, true);
+            }
+          });
+    }
+  }
+
+  private void send(String coordinator, boolean isAnswer) {
+    runtime.links().send(coordinator, messageOf(ConnectorRows.merged(rows, connectors.offers()), isAnswer));
+  }
+
+  static Message messageOf(List<StoredConnector> rows, boolean isAnswer) {
+    SiteConnectors.Builder all = SiteConnectors.newBuilder().addAllConnectors(rows).setAnswer(isAnswer);
+    return new Message.Envelope(MessageBody.newBuilder().setSiteConnectors(all).build());
+  }
+
+  public Optional<String> warning() {
+    return connectors.warning();
+  }
+
+  private List<StoredConnector> read() {
+    Path file = runtime.config().data().resolve(FILE);
+    try {
+      String[] parts = Files.exists(file) ? Files.readString(file).strip().split(" ", 2) : new String[0];
+      if (parts.length == 0) {
+        return List.of();
+      } else if (parts.length == 2 && parts[0].equals(Tokens.hexDigestOf(parts[1]))) {
+        return SiteConnectors.parseFrom(Base64.getDecoder().decode(parts[1])).getConnectorsList();
+      }
+    } catch (IOException unreadable) {
+      LOG.debug("{} can't be read", file, unreadable);
+    }
+    LOG.warn("{} is damaged, and the coordinators will replace it", file);
+    return List.of();
+  }
+
+  private void save() {
+    if (saved.equals(rows)) {
+      return;
+    }
+    String text = Base64.getEncoder().encodeToString(SiteConnectors.newBuilder().addAllConnectors(rows).build().toByteArray());
+    try {
+      DataFormat.mark(runtime.config().data(), FILE, Tokens.hexDigestOf(text) + " " + text);
+      saved = rows;
+    } catch (IOException failure) {
+      LOG.debug("A change of the connectors can't be saved yet", failure);
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+}
