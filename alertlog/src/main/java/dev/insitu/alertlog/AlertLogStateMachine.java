@@ -1,6 +1,5 @@
 package dev.insitu.alertlog;
 
-import dev.insitu.alertlog.change.ConnectorRows;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
 import dev.insitu.alertlog.catalog.CatalogState;
@@ -9,6 +8,7 @@ import dev.insitu.alertlog.catalog.RuleSet;
 import dev.insitu.alertlog.catalog.RuleVersion;
 import dev.insitu.alertlog.change.AuditTrail;
 import dev.insitu.alertlog.change.ChangeHandler;
+import dev.insitu.alertlog.change.ConnectorRows;
 import dev.insitu.alertlog.change.TokenFacts;
 import dev.insitu.alertlog.handlers.AlertHandler;
 import dev.insitu.alertlog.handlers.CatalogHandler;

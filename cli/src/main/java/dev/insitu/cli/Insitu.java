@@ -1,6 +1,5 @@
 package dev.insitu.cli;
 
-import dev.insitu.cli.operations.ConnectorsCommand;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.cli.alerts.AlertCommand;
@@ -24,6 +23,7 @@ import dev.insitu.cli.lab.TrafficCommand;
 import dev.insitu.cli.operations.AuditCommand;
 import dev.insitu.cli.operations.CertsCommand;
 import dev.insitu.cli.operations.ClusterCommand;
+import dev.insitu.cli.operations.ConnectorsCommand;
 import dev.insitu.cli.operations.CoordinatorCommand;
 import dev.insitu.cli.operations.DeployCommand;
 import dev.insitu.cli.operations.ForceVoteCommand;

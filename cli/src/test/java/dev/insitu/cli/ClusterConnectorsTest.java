@@ -1,29 +1,31 @@
 package dev.insitu.cli;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.AfterAll;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.ArrayList;
-import org.junit.jupiter.api.BeforeAll;
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.lab.cluster.LocalCluster;
-import dev.insitu.host.Folders;
-import dev.insitu.lab.cluster.ClusterSpec;
-import org.junit.jupiter.api.TestMethodOrder;
-import java.nio.file.Files;
-import java.util.Map;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Tag;
-import java.io.IOException;
-import org.junit.jupiter.api.Timeout;
-import dev.insitu.lab.cluster.LocalNode;
-import org.junit.jupiter.api.Order;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import org.junit.jupiter.api.MethodOrderer;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.insitu.host.Folders;
+import dev.insitu.lab.cluster.ClusterSpec;
+import dev.insitu.lab.cluster.LocalCluster;
+import dev.insitu.lab.cluster.LocalNode;
+import dev.insitu.protocol.catalog.Plan;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
 /** Connectors that are set while real processes run. The cases build on each other. */
 @Tag("slow")
 @Timeout(300)
@@ -46,8 +48,12 @@ class ClusterConnectorsTest {
     broker = new Broker(root.resolve("kafka"));
     broker.create("calls", "dead", "alerts");
     inherited = new Receiver();
-    ClusterSpec shape = new ClusterSpec(1, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
-    cluster = new TestCluster(root.resolve("cluster"), LocalCluster.prepare(root.resolve("cluster"), shape, System.err::println));
+    ClusterSpec shape =
+        new ClusterSpec(1, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
+    cluster =
+        new TestCluster(
+            root.resolve("cluster"),
+            LocalCluster.prepare(root.resolve("cluster"), shape, System.err::println));
     Path file = Path.of(cluster.processes().node("c0").data()).resolveSibling("node.json");
     ObjectNode settings = (ObjectNode) Output.JSON.readTree(file.toFile());
     settings.putObject("webhook").put("url", inherited.url()).put("token", Receiver.TOKEN);
@@ -74,7 +80,8 @@ class ClusterConnectorsTest {
     cluster.processes().start("c0");
     cluster.processes().awaitReady("c0");
 
-    assertThat(cluster.attempt("connectors", "show", "webhook").err()).contains("no connector named webhook");
+    assertThat(cluster.attempt("connectors", "show", "webhook").err())
+        .contains("no connector named webhook");
   }
 
   @Test
@@ -102,7 +109,8 @@ class ClusterConnectorsTest {
   void aWebhookTrustsAPrivateAuthorityAndNoOther() throws Exception {
     try (Receiver desk = Receiver.overTls(root.resolve("desk"));
         Receiver other = Receiver.overTls(root.resolve("other"))) {
-      String webhook = "{\"type\": \"webhook\", \"url\": \"%s\", \"token\": \"%s\", \"authority\": \"../desk/certificate.pem\"}";
+      String webhook =
+          "{\"type\": \"webhook\", \"url\": \"%s\", \"token\": \"%s\", \"authority\": \"../desk/certificate.pem\"}";
       put("other", webhook.formatted(other.url(), Receiver.TOKEN));
       put("desk", webhook.formatted(desk.url(), Receiver.TOKEN));
       call("e");
@@ -117,7 +125,10 @@ class ClusterConnectorsTest {
   @Test
   @Order(4)
   void aSourceOutlastsARestartDuringACutAndTheLossOfTheLog() throws Exception {
-    put("calls", kafka("\"type\": \"kafka-source\", \"site\": \"s0\", \"topic\": \"calls\", \"stream\": \"calls\", \"deadLetters\": \"dead\""));
+    put(
+        "calls",
+        kafka(
+            "\"type\": \"kafka-source\", \"site\": \"s0\", \"topic\": \"calls\", \"stream\": \"calls\", \"deadLetters\": \"dead\""));
     put("copy", kafka("\"type\": \"kafka-alerts\", \"topic\": \"alerts\""));
     produce("f");
     TestCluster.await(() -> broker.read("alerts").size() >= 6);
@@ -134,7 +145,8 @@ class ClusterConnectorsTest {
 
     restart(nodes("coordinator"), true);
     TestCluster.await(() -> cluster.attempt("connectors", "list").out().contains("kafka-source"));
-    assertThat(cluster.run("restore", root.resolve("backup")).err()).contains("put them again: copy, desk");
+    assertThat(cluster.run("restore", root.resolve("backup")).err())
+        .contains("put them again: copy, desk");
     cluster.run("connectors", "delete", "calls");
     Thread.sleep(3_000);
     produce("h");
@@ -146,21 +158,34 @@ class ClusterConnectorsTest {
   @Order(5)
   void mistakesAreRefused() throws Exception {
     String sink = "\"type\": \"kafka-alerts\", \"topic\": \"twice\"";
-    String source = "\"type\": \"kafka-source\", \"site\": \"%s\", \"topic\": \"t\", \"stream\": \"%s\", \"deadLetters\": \"%s\"";
+    String source =
+        "\"type\": \"kafka-source\", \"site\": \"%s\", \"topic\": \"t\", \"stream\": \"%s\", \"deadLetters\": \"%s\"";
     put("first", kafka(sink));
     Map.of(
-            kafka(sink), "another connector has this topic",
-            kafka(sink).replace(SECRET, "(hidden)"), "only stands for a secret",
-            kafka(sink).replace("ssl.key.password", "config.providers"), "node's own node.json",
-            kafka(source.formatted("s9", "calls", "d")), "no site 's9'",
-            kafka(source.formatted("s0", "cals", "d")), "no stream 'cals'",
-            kafka(source.formatted("s0", "calls", "t")), "its own dead letters",
-            "{\"type\": \"webhook\", \"uri\": \"http://a\"}", "unknown setting 'uri'",
-            "{\"type\": \"webhook\", \"url\": \"https://a\", \"authority\": \"" + root.resolve("desk/certificate.pem") + "\"}", "holds no certificate",
-            "", "empty")
+            kafka(sink),
+            "another connector has this topic",
+            kafka(sink).replace(SECRET, "(hidden)"),
+            "only stands for a secret",
+            kafka(sink).replace("ssl.key.password", "config.providers"),
+            "node's own node.json",
+            kafka(source.formatted("s9", "calls", "d")),
+            "no site 's9'",
+            kafka(source.formatted("s0", "cals", "d")),
+            "no stream 'cals'",
+            kafka(source.formatted("s0", "calls", "t")),
+            "its own dead letters",
+            "{\"type\": \"webhook\", \"uri\": \"http://a\"}",
+            "unknown setting 'uri'",
+            "{\"type\": \"webhook\", \"url\": \"https://a\", \"authority\": \""
+                + root.resolve("desk/certificate.pem")
+                + "\"}",
+            "holds no certificate",
+            "",
+            "empty")
         .forEach(
             (body, message) ->
-                assertThatThrownBy(() -> cluster.coordinators().change("PUT", "/v1/connectors/second", body))
+                assertThatThrownBy(
+                        () -> cluster.coordinators().change("PUT", "/v1/connectors/second", body))
                     .hasMessageContaining(message));
   }
 
@@ -172,11 +197,13 @@ class ClusterConnectorsTest {
     for (LocalNode node : cluster.processes().nodes()) {
       texts.add(Files.readString(Path.of(node.data()).resolveSibling("node.log")));
     }
-    assertThat(String.join("", texts)).doesNotContain(SECRET, Receiver.TOKEN, "a-wrong-token", "/hook");
+    assertThat(String.join("", texts))
+        .doesNotContain(SECRET, Receiver.TOKEN, "a-wrong-token", "/hook");
   }
 
   private static String kafka(String fields) {
-    return "{%s, \"client\": {\"bootstrap.servers\": \"%s\", \"ssl.key.password\": \"%s\"}}".formatted(fields, broker.address, SECRET);
+    return "{%s, \"client\": {\"bootstrap.servers\": \"%s\", \"ssl.key.password\": \"%s\"}}"
+        .formatted(fields, broker.address, SECRET);
   }
 
   private static void put(String name, String settings) throws IOException {
@@ -197,14 +224,17 @@ class ClusterConnectorsTest {
 
   private static void produce(String caller) {
     try (var producer = broker.producer()) {
-      var unused = producer.send(new ProducerRecord<>("calls", "{\"caller\":\"%s\"}".formatted(caller)));
+      var unused =
+          producer.send(new ProducerRecord<>("calls", "{\"caller\":\"%s\"}".formatted(caller)));
     }
   }
 
   /** Returns once its alert has been raised. */
   private static void call(String caller) throws Exception {
     site().save("{\"caller\":\"%s\"}".formatted(caller));
-    TestCluster.await(() -> cluster.alerts("each").stream().anyMatch(it -> it.path("key").asText().equals(caller)));
+    TestCluster.await(
+        () ->
+            cluster.alerts("each").stream().anyMatch(it -> it.path("key").asText().equals(caller)));
   }
 
   private static void awaitKeys(Receiver receiver, String... expected) throws Exception {
@@ -213,11 +243,15 @@ class ClusterConnectorsTest {
   }
 
   private static List<String> keys(Receiver receiver) {
-    return receiver.accepted.stream().map(event -> event.at("/data/key").asText()).distinct().toList();
+    return receiver.accepted.stream()
+        .map(event -> event.at("/data/key").asText())
+        .distinct()
+        .toList();
   }
 
   private static Caller site() throws IOException {
-    return new Caller(cluster.processes().token(), nodes("site").stream().map(LocalNode::url).toList());
+    return new Caller(
+        cluster.processes().token(), nodes("site").stream().map(LocalNode::url).toList());
   }
 
   private static List<LocalNode> nodes(String role) throws IOException {

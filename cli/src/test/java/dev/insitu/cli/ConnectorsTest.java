@@ -1,7 +1,5 @@
 package dev.insitu.cli;
 
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static dev.insitu.cli.Caller.JSON;
 import static dev.insitu.cli.Caller.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -26,7 +24,9 @@ import java.util.Set;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;

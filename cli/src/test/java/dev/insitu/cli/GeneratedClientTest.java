@@ -1,16 +1,18 @@
 package dev.insitu.cli;
 
-import org.junit.jupiter.api.io.TempDir;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.insitu.lab.cluster.ClusterSpec;
+import dev.insitu.lab.cluster.LocalCluster;
+import dev.insitu.protocol.catalog.Plan;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import java.nio.file.Files;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import org.junit.jupiter.api.Timeout;
-import dev.insitu.lab.cluster.ClusterSpec;
-import java.nio.file.Path;
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.lab.cluster.LocalCluster;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.io.TempDir;
+
 /** A client that a generator makes of the OpenAPI file, on real processes. */
 @Tag("slow")
 class GeneratedClientTest {
@@ -20,10 +22,13 @@ class GeneratedClientTest {
   @Test
   @Timeout(600)
   void postsEventsPutsARuleAndReadsItsAlert(@TempDir Path root) throws Exception {
-    ClusterSpec shape = new ClusterSpec(1, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
-    try (LocalCluster unused = LocalCluster.up(root.resolve("cluster"), shape, System.err::println)) {
+    ClusterSpec shape =
+        new ClusterSpec(1, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
+    try (LocalCluster unused =
+        LocalCluster.up(root.resolve("cluster"), shape, System.err::println)) {
       Process script =
-          new ProcessBuilder("../tools/test-generated-client", root.resolve("cluster/cluster.json").toString())
+          new ProcessBuilder(
+                  "../tools/test-generated-client", root.resolve("cluster/cluster.json").toString())
               .redirectErrorStream(true)
               .start();
       String output = new String(script.getInputStream().readAllBytes(), UTF_8);

@@ -1,21 +1,22 @@
 package dev.insitu.cli;
 
-import java.nio.file.Path;
-import java.util.ArrayList;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.security.KeyStore;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.KeyManagerFactory;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.insitu.host.config.Address;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.KeyStore;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import javax.net.ssl.KeyManagerFactory;
+import javax.net.ssl.SSLContext;
 
 /** The other end of a webhook, which fails every tenth call. */
 final class Receiver implements AutoCloseable {
@@ -33,8 +34,11 @@ final class Receiver implements AutoCloseable {
   static Receiver overTls(Path folder) throws Exception {
     Path keys = Files.createDirectories(folder).resolve("keys.p12");
     for (String step :
-        List.of("-genkeypair -keyalg EC -dname CN=receiver -ext san=ip:127.0.0.1", "-exportcert -rfc -file certificate.pem")) {
-      List<String> command = new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
+        List.of(
+            "-genkeypair -keyalg EC -dname CN=receiver -ext san=ip:127.0.0.1",
+            "-exportcert -rfc -file certificate.pem")) {
+      List<String> command =
+          new ArrayList<>(List.of(System.getProperty("java.home") + "/bin/keytool"));
       command.addAll(List.of((step + " -keystore keys.p12 -storepass secret").split(" ")));
       assertThat(new ProcessBuilder(command).directory(folder.toFile()).start().waitFor()).isZero();
     }
@@ -55,7 +59,9 @@ final class Receiver implements AutoCloseable {
   }
 
   String url() {
-    return (server instanceof HttpsServer ? "https://" : "http://") + Address.loopback(server.getAddress().getPort()) + "/hook";
+    return (server instanceof HttpsServer ? "https://" : "http://")
+        + Address.loopback(server.getAddress().getPort())
+        + "/hook";
   }
 
   private void take(HttpExchange call) throws IOException {

@@ -1,14 +1,5 @@
 package dev.insitu.connectors;
 
-import java.util.function.Function;
-import java.util.Collection;
-import java.util.Set;
-import java.util.LinkedHashMap;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.CountDownLatch;
-import java.util.ArrayList;
-import java.util.concurrent.TimeUnit;
-import java.util.Map;
 import dev.insitu.api.health.LagText;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.proto.ConnectorNames;
@@ -16,11 +7,20 @@ import io.prometheus.metrics.core.metrics.Counter;
 import io.prometheus.metrics.core.metrics.GaugeWithCallback;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -67,7 +67,8 @@ public final class ConnectorRunner implements AutoCloseable {
             "For how long a record may have been waiting for a connector; 0 if another node runs it")
         .labelNames("connector")
         .callback(
-            series -> workers.values().forEach(it -> series.call(it.lagMs() / 1e3, it.connector.name())))
+            series ->
+                workers.values().forEach(it -> series.call(it.lagMs() / 1e3, it.connector.name())))
         .register(metrics);
     follow(connectors, Function.identity());
   }

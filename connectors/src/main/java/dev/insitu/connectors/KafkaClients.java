@@ -1,6 +1,5 @@
 package dev.insitu.connectors;
 
-import java.util.Set;
 import dev.insitu.host.config.KafkaSettings;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -8,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.producer.Producer;
@@ -43,7 +43,8 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
           "auto.offset.reset", "none");
 
   /** What the operator has set for Java stays as it is. */
-  private static final Set<String> OPERATORS_PROPERTIES = Set.copyOf(System.getProperties().stringPropertyNames());
+  private static final Set<String> OPERATORS_PROPERTIES =
+      Set.copyOf(System.getProperties().stringPropertyNames());
 
   /** How long one broker may keep the partitions of the others waiting. */
   private static final Duration PATIENCE = Duration.ofSeconds(5);
@@ -70,7 +71,8 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
 
   /**
    * Kafka's client uses only the addresses and files that a system property lists, for the sake of
-   * servers that take its settings from strangers. Ours come from an administrator, and only a node's own file can name its files.
+   * servers that take its settings from strangers. Ours come from an administrator, and only a
+   * node's own file can name its files.
    */
   private static void allowForOAuth(KafkaSettings settings, String suffix, String property) {
     String named =
@@ -81,7 +83,11 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
             .collect(Collectors.joining(","));
     if (!named.isEmpty() && !OPERATORS_PROPERTIES.contains(property)) {
       System.getProperties()
-          .merge(property, named, (old, same) -> ("," + old + ",").contains("," + named + ",") ? old : old + "," + named);
+          .merge(
+              property,
+              named,
+              (old, same) ->
+                  ("," + old + ",").contains("," + named + ",") ? old : old + "," + named);
     }
   }
 

@@ -1,28 +1,29 @@
 package dev.insitu.connectors;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
-import java.util.Set;
 import dev.insitu.alertlog.records.AlertFilter;
-import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import dev.insitu.alertlog.records.AlertPage;
-import io.netty.util.concurrent.DefaultThreadFactory;
-import java.util.concurrent.ExecutorService;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.host.config.WebhookSettings;
-import java.util.Iterator;
 import dev.insitu.api.routes.CoordinatorApi;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import java.util.Objects;
+import dev.insitu.host.config.WebhookSettings;
+import dev.insitu.protocol.message.Command;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
 /**
- * Posts the records that follow the one whose turn it is, so that different keys go side by side.
- * A record leaves only once all earlier ones of its key have been accepted or set aside, and a gap
+ * Posts the records that follow the one whose turn it is, so that different keys go side by side. A
+ * record leaves only once all earlier ones of its key have been accepted or set aside, and a gap
  * passes no record and is passed by none. The {@link Webhook} still takes the answers in the log's
  * order, so its progress stays one offset. Only its thread may call this.
  */
@@ -66,7 +67,8 @@ final class PostsAhead implements AutoCloseable {
   private final CoordinatorApi coordinator;
   private final WebhookSettings settings;
   private final Sender sender;
-  private final ExecutorService threads = Executors.newCachedThreadPool(new DefaultThreadFactory("webhook", true));
+  private final ExecutorService threads =
+      Executors.newCachedThreadPool(new DefaultThreadFactory("webhook", true));
   private final Semaphore news = new Semaphore(0);
 
   /** By offset, all chosen records from the one whose turn it is up to {@link #readUntil}. */
@@ -136,14 +138,17 @@ final class PostsAhead implements AutoCloseable {
       long from = readUntil;
       reading =
           CompletableFuture.completedFuture(from)
-              .thenCompose(offset -> coordinator.records(AlertFilter.ALL, offset, room, Connector.POLL_MS))
+              .thenCompose(
+                  offset -> coordinator.records(AlertFilter.ALL, offset, room, Connector.POLL_MS))
               .exceptionally(failure -> new AlertPage(List.of(), from));
       var unused = reading.thenAccept(page -> news.release(page.next() > from ? 1 : 0));
     }
   }
 
   private void startOthers(int room) {
-    long free = Math.min(atOnce, settings.mostAtOnce()) - window.values().stream().filter(post -> post.underWay != null).count();
+    long free =
+        Math.min(atOnce, settings.mostAtOnce())
+            - window.values().stream().filter(post -> post.underWay != null).count();
     Set<String> waitingKeys = new HashSet<>();
     Iterator<Post> posts = window.values().iterator();
     for (int place = 0; place < room && free > 0 && posts.hasNext(); place++) {

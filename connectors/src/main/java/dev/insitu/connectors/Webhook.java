@@ -29,10 +29,10 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Posts the records of the alert log as CloudEvents, those of each key in order, and each until it is accepted. After
- * a failover the last few may come again, with the same ids. A record that the receiver has got
- * several times, and has each time found fault with, is set aside. It is still posted until it is
- * accepted, but later ones no longer wait for it.
+ * Posts the records of the alert log as CloudEvents, those of each key in order, and each until it
+ * is accepted. After a failover the last few may come again, with the same ids. A record that the
+ * receiver has got several times, and has each time found fault with, is set aside. It is still
+ * posted until it is accepted, but later ones no longer wait for it.
  */
 public final class Webhook implements Connector {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
@@ -218,8 +218,8 @@ public final class Webhook implements Connector {
   }
 
   /**
-   * 0.7.0 notes nothing of one that has yet to deliver
-   * a record, so only from level 15 on does the lack of a note show that one is new.
+   * 0.7.0 notes nothing of one that has yet to deliver a record, so only from level 15 on does the
+   * lack of a note show that one is new.
    */
   private long startOffset() throws ExecutionException, InterruptedException {
     if (settings.fromOldest() || coordinator.featureLevel().compareTo(FeatureLevel.V15) < 0) {
@@ -264,11 +264,16 @@ public final class Webhook implements Connector {
       long unansweredBefore = unanswered;
       unanswered = item.offset();
       int status = ahead.post(item, MOST_UNNOTED - unnoted - beingNoted);
-      unanswered = isFromAGateway(status) || ahead.mayHaveArrived(item.offset()) ? unanswered : unansweredBefore;
+      unanswered =
+          isFromAGateway(status) || ahead.mayHaveArrived(item.offset())
+              ? unanswered
+              : unansweredBefore;
       refusals = REFUSALS.contains(status) ? refusals + 1 : 0;
       if (isAccepted(status)) {
-        // Another node may have posted later alerts ahead of this one, but no record ahead of a gap.
-        repeatsUntil = item.record() instanceof Command.Alert && repeatsLeft-- > 0 ? repeatsUntil : 0;
+        // Another node may have posted later alerts ahead of this one, but no record ahead of a
+        // gap.
+        repeatsUntil =
+            item.record() instanceof Command.Alert && repeatsLeft-- > 0 ? repeatsUntil : 0;
         unnoted++;
         return true;
       }

@@ -1,23 +1,19 @@
 package dev.insitu.connectors;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.security.GeneralSecurityException;
-import javax.net.ssl.SSLContext;
-import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
-import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
-import org.apache.hc.core5.io.CloseMode;
-import org.apache.hc.core5.ssl.SSLContexts;
-import java.security.KeyStore;
-import java.security.cert.Certificate;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.host.config.WebhookSettings;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.HttpRequestRetryStrategy;
 import org.apache.hc.client5.http.classic.methods.HttpPost;
 import org.apache.hc.client5.http.config.RequestConfig;
@@ -25,8 +21,10 @@ import org.apache.hc.client5.http.impl.DefaultHttpRequestRetryStrategy;
 import org.apache.hc.client5.http.impl.classic.CloseableHttpClient;
 import org.apache.hc.client5.http.impl.classic.HttpClients;
 import org.apache.hc.client5.http.impl.io.ManagedHttpClientConnectionFactory;
+import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManager;
 import org.apache.hc.client5.http.impl.io.PoolingHttpClientConnectionManagerBuilder;
 import org.apache.hc.client5.http.protocol.HttpClientContext;
+import org.apache.hc.client5.http.ssl.DefaultClientTlsStrategy;
 import org.apache.hc.core5.http.ClassicHttpResponse;
 import org.apache.hc.core5.http.ContentLengthStrategy;
 import org.apache.hc.core5.http.ContentType;
@@ -36,11 +34,15 @@ import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import org.apache.hc.core5.http.config.Http1Config;
 import org.apache.hc.core5.http.io.entity.StringEntity;
+import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.io.Closer;
 import org.apache.hc.core5.net.URIAuthority;
+import org.apache.hc.core5.ssl.SSLContexts;
 import org.apache.hc.core5.util.TimeValue;
 
-/** Posts CloudEvents to one receiver, and tells the status of each answer. Safe for concurrent use. */
+/**
+ * Posts CloudEvents to one receiver, and tells the status of each answer. Safe for concurrent use.
+ */
 final class WebhookClient {
   private static final ContentType CLOUD_EVENT =
       ContentType.create("application/cloudevents+json", StandardCharsets.UTF_8);
@@ -63,30 +65,30 @@ final class WebhookClient {
   WebhookClient(WebhookSettings settings) {
     this.settings = settings;
     PoolingHttpClientConnectionManagerBuilder connections =
-              PoolingHttpClientConnectionManagerBuilder.create()
-                  .useSystemProperties()
-                  // One more is for the records that are set aside.
-                  .setMaxConnPerRoute(settings.mostAtOnce() + 1)
-                  .setMaxConnTotal(settings.mostAtOnce() + 1)
-                  .setConnectionFactory(
-                      ManagedHttpClientConnectionFactory.builder()
-                          .http1Config(HEAD_LIMITS)
-                          .incomingContentLengthStrategy(WebhookClient::bodyLength)
-                          .build());
+        PoolingHttpClientConnectionManagerBuilder.create()
+            .useSystemProperties()
+            // One more is for the records that are set aside.
+            .setMaxConnPerRoute(settings.mostAtOnce() + 1)
+            .setMaxConnTotal(settings.mostAtOnce() + 1)
+            .setConnectionFactory(
+                ManagedHttpClientConnectionFactory.builder()
+                    .http1Config(HEAD_LIMITS)
+                    .incomingContentLengthStrategy(WebhookClient::bodyLength)
+                    .build());
     if (settings.authority().isPresent()) {
       connections.setTlsSocketStrategy(new DefaultClientTlsStrategy(trusting(settings)));
     }
     pool = connections.build();
     http =
-      HttpClients.custom()
-          .useSystemProperties()
-          .setConnectionManager(pool)
-          .setDefaultRequestConfig(RequestConfig.custom().setAuthenticationEnabled(false).build())
-          .disableAutomaticRetries()
-          .disableRedirectHandling()
-          .disableCookieManagement()
-          .disableContentCompression()
-          .build();
+        HttpClients.custom()
+            .useSystemProperties()
+            .setConnectionManager(pool)
+            .setDefaultRequestConfig(RequestConfig.custom().setAuthenticationEnabled(false).build())
+            .disableAutomaticRetries()
+            .disableRedirectHandling()
+            .disableCookieManagement()
+            .disableContentCompression()
+            .build();
   }
 
   private static SSLContext trusting(WebhookSettings settings) {
@@ -148,7 +150,8 @@ final class WebhookClient {
       long askedMs =
           RETRY_AFTER.getRetryInterval(answer, 1, HttpClientContext.create()).toMilliseconds();
       resumeNanos.accumulateAndGet(
-          System.nanoTime() + MILLISECONDS.toNanos(Math.min(askedMs, LONGEST_PAUSE.toMillis())), Math::max);
+          System.nanoTime() + MILLISECONDS.toNanos(Math.min(askedMs, LONGEST_PAUSE.toMillis())),
+          Math::max);
     }
     return answer.getCode();
   }

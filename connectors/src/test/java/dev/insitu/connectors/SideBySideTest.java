@@ -1,45 +1,48 @@
 package dev.insitu.connectors;
 
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.api.AfterEach;
-import java.util.List;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.insitu.api.routes.FakeCoordinator;
+import dev.insitu.host.config.AlertChoice;
 import dev.insitu.host.config.WebhookSettings;
 import dev.insitu.protocol.message.Command;
-import java.util.SplittableRandom;
-import dev.insitu.host.config.AlertChoice;
-import java.net.InetSocketAddress;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Optional;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.net.URI;
-import java.util.function.IntUnaryOperator;
-import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.io.IOException;
-import java.util.concurrent.ExecutorService;
-import java.util.Set;
-import org.junit.jupiter.api.Timeout;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.ConcurrentHashMap;
-import dev.insitu.api.routes.FakeCoordinator;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import java.io.IOException;
 import java.net.InetAddress;
-import com.sun.net.httpserver.HttpExchange;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
-import com.sun.net.httpserver.HttpServer;
+import java.util.function.IntUnaryOperator;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** A webhook with alerts of many keys, against a receiver that takes many calls at once. */
 @Timeout(60)
 class SideBySideTest {
   private final FakeCoordinator coordinator = new FakeCoordinator();
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final HttpServer receiver = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100);
+  private final HttpServer receiver =
+      HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 100);
   private final List<Integer> accepted = new CopyOnWriteArrayList<>();
   private final Set<String> keysUnderWay = ConcurrentHashMap.newKeySet();
   private final List<String> overlaps = new CopyOnWriteArrayList<>();
@@ -78,9 +81,11 @@ class SideBySideTest {
 
   @ParameterizedTest
   @ValueSource(ints = {1, 16})
-  void eachKeyKeepsItsOrderAndNothingPassesAGapThroughFailuresAndFailovers(int atOnce) throws Exception {
+  void eachKeyKeepsItsOrderAndNothingPassesAGapThroughFailuresAndFailovers(int atOnce)
+      throws Exception {
     SplittableRandom random = new SplittableRandom(atOnce);
-    List<String> keys = random.ints(400, 0, 60).mapToObj(it -> it == 0 ? "" : "k" + it * it / 120).toList();
+    List<String> keys =
+        random.ints(400, 0, 60).mapToObj(it -> it == 0 ? "" : "k" + it * it / 120).toList();
     Set<Integer> failed = ConcurrentHashMap.newKeySet();
     statusOfOffset =
         offset -> {
@@ -103,7 +108,8 @@ class SideBySideTest {
         String one = keys.get(order.get(early));
         String other = keys.get(order.get(late));
         if (order.get(early) > order.get(late)) {
-          assertThat(atOnce > 1 && !one.equals(other) && !one.isEmpty() && !other.isEmpty()).isTrue();
+          assertThat(atOnce > 1 && !one.equals(other) && !one.isEmpty() && !other.isEmpty())
+              .isTrue();
         }
       }
     }
@@ -119,16 +125,22 @@ class SideBySideTest {
       records.add(
           key.isEmpty()
               ? new Command.Gap("s0", 1, 2, 3)
-              : new Command.Alert(false, "two", 1, "calls", key, endMs, 1, 2, 3, List.of(), List.of()));
+              : new Command.Alert(
+                  false, "two", 1, "calls", key, endMs, 1, 2, 3, List.of(), List.of()));
     }
     coordinator.publish(records);
   }
 
   private ConnectorRunner run(int atOnce) {
     URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
-    WebhookSettings settings = new WebhookSettings(url, Optional.empty(), "", AlertChoice.ALL, true, Optional.empty(), atOnce);
+    WebhookSettings settings =
+        new WebhookSettings(
+            url, Optional.empty(), "", AlertChoice.ALL, true, Optional.empty(), atOnce);
     return new ConnectorRunner(
-        List.of(new Webhook(settings, 0, coordinator, this::progressOf)), () -> true, () -> 0, new PrometheusRegistry());
+        List.of(new Webhook(settings, 0, coordinator, this::progressOf)),
+        () -> true,
+        () -> 0,
+        new PrometheusRegistry());
   }
 
   private Webhook.Progress progressOf(String name) {
@@ -141,7 +153,11 @@ class SideBySideTest {
       @Override
       public CompletableFuture<?> notePosted(long count) {
         return CompletableFuture.runAsync(
-            () -> notes.merge(name, new Command.Posted(count, List.of()), (old, later) -> old.count() > count ? old : later),
+            () ->
+                notes.merge(
+                    name,
+                    new Command.Posted(count, List.of()),
+                    (old, later) -> old.count() > count ? old : later),
             CompletableFuture.delayedExecutor(40, TimeUnit.MILLISECONDS));
       }
     };

@@ -21,7 +21,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -339,7 +338,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
     return new Webhook(
         new WebhookSettings(url, Optional.empty(), "", choice, fromOldest),
-100 + coordinator.monotonicMs - startMs,
+        100 + coordinator.monotonicMs - startMs,
         log(),
         name -> name.isEmpty() ? this : keptRepeats);
   }

@@ -72,7 +72,8 @@ class BatchFormatTest {
   void plainJsonIsLinesOrAnArrayWhoseItemsAreCounted() {
     List<Event> two = decode(NDJSON, OBJECT + OBJECT);
     assertThat(decode(BatchFormat.JSON, OBJECT + OBJECT)).isEqualTo(two);
-    assertThat(decode(BatchFormat.JSON, " [" + OBJECT + "," + OBJECT.replace(",", ",\n") + "]\n")).isEqualTo(two);
+    assertThat(decode(BatchFormat.JSON, " [" + OBJECT + "," + OBJECT.replace(",", ",\n") + "]\n"))
+        .isEqualTo(two);
     assertRefused(BatchFormat.JSON, "[" + OBJECT.strip() + ",5]", 2, "each item");
     assertRefused(BatchFormat.JSON, "[" + OBJECT + "," + OBJECT, 3, "malformed");
     assertRefused(BatchFormat.JSON, "[" + OBJECT + "][]", 2, "nothing may follow");

@@ -58,11 +58,15 @@ class SkippedRowsTest {
 
   @Test
   void aBadItemOfAnArraySpoilsNoOther() {
-    byte[] body = "[{\"n\":[1,{}],\"t\":\"a\"},{\"n\":1},[[2]],{\"x\":{},\"n\":2},{},7,{\"n\":3}]".getBytes(ISO_8859_1);
+    byte[] body =
+        "[{\"n\":[1,{}],\"t\":\"a\"},{\"n\":1},[[2]],{\"x\":{},\"n\":2},{},7,{\"n\":3}]"
+            .getBytes(ISO_8859_1);
     RowNotes.Builder notes = new RowNotes.Builder(SKIPPING);
 
     assertThat(BatchFormat.JSON.decode(body, SKIPPING, notes)).hasSize(2);
-    assertThat(notes.build().rejected().rows()).map(Rejections.Row::line).containsExactly(1L, 3L, 4L, 5L, 6L);
+    assertThat(notes.build().rejected().rows())
+        .map(Rejections.Row::line)
+        .containsExactly(1L, 3L, 4L, 5L, 6L);
   }
 
   @ParameterizedTest

@@ -1,22 +1,23 @@
 package dev.insitu.alertlog.change;
 
+import dev.insitu.alertlog.store.ChangeGuard;
+import dev.insitu.alertlog.store.CommandRouter;
+import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.alertlog.store.KeyValueStore.Batch;
+import dev.insitu.alertlog.store.StateHandler;
+import dev.insitu.alertlog.store.StateMap;
+import dev.insitu.alertlog.store.StateMaps;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.StoredConnector;
 import java.util.Collection;
 import java.util.Comparator;
-import dev.insitu.protocol.proto.StoredConnector;
-import dev.insitu.alertlog.store.KeyValueStore.Batch;
-import dev.insitu.alertlog.store.KeyValueStore;
-import dev.insitu.alertlog.store.StateMap;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
-import dev.insitu.protocol.proto.ChangeOutcome;
-import dev.insitu.alertlog.store.StateMaps;
-import dev.insitu.alertlog.store.ChangeGuard;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.alertlog.store.CommandRouter;
-import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.alertlog.store.StateHandler;
+import java.util.Optional;
+import java.util.TreeMap;
+
 /**
  * The connectors that are set for the whole cluster. A deleted one keeps a row, so that no node's
  * file brings it back. Any thread may read.
@@ -44,10 +45,12 @@ public final class ConnectorRows implements StateHandler, ChangeGuard {
 
   @Override
   public void register(CommandRouter router) {
-    router.on(CommandBody.KindCase.SET_CONNECTOR, (batch, body) -> set(batch, body.getSetConnector()));
+    router.on(
+        CommandBody.KindCase.SET_CONNECTOR, (batch, body) -> set(batch, body.getSetConnector()));
     router.on(
         CommandBody.KindCase.OFFER_CONNECTOR,
-        (batch, body) -> taken(rows.values(), body.getOfferConnector()).ifPresent(row -> put(batch, row)));
+        (batch, body) ->
+            taken(rows.values(), body.getOfferConnector()).ifPresent(row -> put(batch, row)));
     router.guard(this, CommandBody.KindCase.SET_CONNECTOR);
   }
 
@@ -80,7 +83,8 @@ public final class ConnectorRows implements StateHandler, ChangeGuard {
   }
 
   /** These rows, with whatever is news among the offers. */
-  public static List<StoredConnector> merged(Collection<StoredConnector> known, Collection<StoredConnector> offers) {
+  public static List<StoredConnector> merged(
+      Collection<StoredConnector> known, Collection<StoredConnector> offers) {
     Map<String, StoredConnector> all = new TreeMap<>();
     known.forEach(row -> all.put(idOf(row), row));
     // A deletion may make room for another.
@@ -94,7 +98,8 @@ public final class ConnectorRows implements StateHandler, ChangeGuard {
    * The row that an offer makes, if it is news. A client's word outdoes any file's. Of two clients'
    * the later holds, and of two files that of the node which started later.
    */
-  public static Optional<StoredConnector> taken(Collection<StoredConnector> known, StoredConnector offer) {
+  public static Optional<StoredConnector> taken(
+      Collection<StoredConnector> known, StoredConnector offer) {
     StoredConnector old = known.stream().filter(row -> isSame(row, offer)).findAny().orElse(null);
     if (obstacleAmong(known, offer).isPresent()) {
       return Optional.empty();
@@ -136,13 +141,17 @@ public final class ConnectorRows implements StateHandler, ChangeGuard {
         : obstacleAmong(rows.values(), wanted);
   }
 
-  private static Optional<ChangeOutcome> obstacleAmong(Collection<StoredConnector> known, StoredConnector wanted) {
+  private static Optional<ChangeOutcome> obstacleAmong(
+      Collection<StoredConnector> known, StoredConnector wanted) {
     List<StoredConnector> others =
-        known.stream().filter(row -> isLive(wanted) && isLive(row) && !isSame(row, wanted)).toList();
+        known.stream()
+            .filter(row -> isLive(wanted) && isLive(row) && !isSame(row, wanted))
+            .toList();
     if (others.stream().anyMatch(row -> clash(row, wanted))) {
       return Optional.of(ChangeOutcome.CHANGE_CONNECTOR_CONFLICT);
     }
-    return others.stream().filter(row -> row.getSite().equals(wanted.getSite())).count() >= MOST_IN_ONE_PLACE
+    return others.stream().filter(row -> row.getSite().equals(wanted.getSite())).count()
+            >= MOST_IN_ONE_PLACE
         ? Optional.of(ChangeOutcome.CHANGE_TOO_MANY_CONNECTORS)
         : Optional.empty();
   }
@@ -156,7 +165,8 @@ public final class ConnectorRows implements StateHandler, ChangeGuard {
 
   @Override
   public Subjects subjectsOf(Command envelope) {
-    List<String> name = List.of("connector/" + ChangeGuard.bodyOf(envelope).getSetConnector().getName());
+    List<String> name =
+        List.of("connector/" + ChangeGuard.bodyOf(envelope).getSetConnector().getName());
     return new Subjects(name, name);
   }
 

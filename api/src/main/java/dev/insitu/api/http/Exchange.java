@@ -1,6 +1,5 @@
 package dev.insitu.api.http;
 
-import io.netty.handler.codec.http.HttpResponseStatus;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import io.netty.buffer.ByteBuf;
@@ -8,6 +7,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import java.util.Objects;
 import java.util.Optional;
@@ -207,7 +207,11 @@ final class Exchange {
     return reply instanceof Reply.Whole whole
             && whole.headers().containsKey("ETag")
             && Precondition.of(request).excludes(whole.headers().get("ETag"))
-        ? new Reply.Whole(HttpResponseStatus.NOT_MODIFIED.code(), whole.mediaType(), whole.body(), whole.headers())
+        ? new Reply.Whole(
+            HttpResponseStatus.NOT_MODIFIED.code(),
+            whole.mediaType(),
+            whole.body(),
+            whole.headers())
         : reply;
   }
 

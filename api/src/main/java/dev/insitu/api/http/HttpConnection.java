@@ -1,10 +1,5 @@
 package dev.insitu.api.http;
 
-import io.netty.handler.codec.http.HttpHeadersFactory;
-import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
-import io.netty.channel.ChannelFuture;
-import io.netty.handler.codec.http.FullHttpResponse;
-import io.netty.handler.codec.http.EmptyHttpHeaders;
 import static io.netty.handler.codec.http.HttpVersion.HTTP_1_1;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -12,13 +7,18 @@ import dev.insitu.host.Timers;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.DefaultFullHttpResponse;
 import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpHeadersFactory;
 import io.netty.handler.codec.http.DefaultHttpResponse;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpHeadersFactory;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
@@ -28,10 +28,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
-import java.time.Instant;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -46,9 +42,9 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   /** Answers are written in such slices. Any connection may hold one without being charged. */
   private static final int SLICE_BYTES = 16 << 10;
 
-
   /** The names are constants, and only a value may hold a client's text. */
-  private static final HttpHeadersFactory OWN_HEADERS = DefaultHttpHeadersFactory.headersFactory().withNameValidation(false);
+  private static final HttpHeadersFactory OWN_HEADERS =
+      DefaultHttpHeadersFactory.headersFactory().withNameValidation(false);
 
   private static final Runnable NOTHING = () -> {};
 
@@ -185,7 +181,13 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     HttpUtil.setKeepAlive(head, keepAlive);
     byte[] body = hasBody ? reply.body() : new byte[0];
     if (body.length <= SLICE_BYTES) {
-      sendSmall(new DefaultFullHttpResponse(HTTP_1_1, head.status(), Unpooled.wrappedBuffer(body), head.headers(), EmptyHttpHeaders.INSTANCE));
+      sendSmall(
+          new DefaultFullHttpResponse(
+              HTTP_1_1,
+              head.status(),
+              Unpooled.wrappedBuffer(body),
+              head.headers(),
+              EmptyHttpHeaders.INSTANCE));
     } else {
       context.write(head);
       send(body, true, this::onAnswered);
@@ -247,7 +249,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   }
 
   private HttpResponse headOf(int status, String mediaType) {
-    HttpResponse head = new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(status), OWN_HEADERS);
+    HttpResponse head =
+        new DefaultHttpResponse(HTTP_1_1, HttpResponseStatus.valueOf(status), OWN_HEADERS);
     head.headers().add("Date", server.date()).add("Content-Type", mediaType);
     head.headers().add("Cache-Control", "no-store").add("X-Content-Type-Options", "nosniff");
     return head;

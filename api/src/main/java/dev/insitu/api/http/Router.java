@@ -1,6 +1,5 @@
 package dev.insitu.api.http;
 
-import io.netty.handler.codec.http.HttpVersion;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,6 +9,7 @@ import dev.insitu.host.config.Right;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -56,10 +56,12 @@ final class Router {
 
   /** The request's route, or else a {@link Problem}. The listener hears of it before any check. */
   Match route(HttpRequest head, String address, Consumer<Route> onFound) {
-    if (head.protocolVersion().equals(HttpVersion.HTTP_1_1) && head.headers().getAll("Host").size() != 1) {
+    if (head.protocolVersion().equals(HttpVersion.HTTP_1_1)
+        && head.headers().getAll("Host").size() != 1) {
       throw Problem.badRequest("a request of HTTP/1.1 has one Host header");
     }
-    String target = head.uri().startsWith("/") ? head.uri() : ORIGIN.matcher(head.uri()).replaceFirst("");
+    String target =
+        head.uri().startsWith("/") ? head.uri() : ORIGIN.matcher(head.uri()).replaceFirst("");
     List<String> segments;
     Map<String, List<String>> query;
     try {

@@ -1,10 +1,10 @@
 package dev.insitu.api.http;
 
-import java.time.format.DateTimeFormatter;
-import java.time.Instant;
-import java.util.Locale;
-import java.time.ZoneOffset;
 import io.netty.util.concurrent.EventExecutor;
+import java.time.Instant;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Locale;
 import java.util.function.LongSupplier;
 
 /** What all connections of a server share. Only the server's thread touches it. */

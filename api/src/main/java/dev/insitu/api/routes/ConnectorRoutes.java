@@ -1,15 +1,15 @@
 package dev.insitu.api.routes;
 
-import java.util.concurrent.CompletableFuture;
-import dev.insitu.host.config.ConfigException;
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.http.Problem;
-import java.util.List;
-import dev.insitu.api.http.Route;
-import dev.insitu.host.config.ConnectorSettings;
-import java.io.IOException;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
+import dev.insitu.api.http.Route;
+import dev.insitu.host.config.ConfigException;
+import dev.insitu.host.config.ConnectorSettings;
+import java.io.IOException;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Sets, shows and deletes the cluster's connectors. */
 final class ConnectorRoutes {
@@ -59,9 +59,11 @@ final class ConnectorRoutes {
   private CompletableFuture<Reply> put(Request request) {
     String name = request.arguments().get(0);
     if (!ConnectorSettings.isName(name)) {
-      throw Problem.badRequest("a connector's name has up to 400 letters, digits, '_', '-' and '.'");
+      throw Problem.badRequest(
+          "a connector's name has up to 400 letters, digits, '_', '-' and '.'");
     } else if (request.body().length > ConnectorSettings.MOST_BYTES) {
-      throw Problem.tooLarge("a connector's settings have at most " + ConnectorSettings.MOST_BYTES + " bytes");
+      throw Problem.tooLarge(
+          "a connector's settings have at most " + ConnectorSettings.MOST_BYTES + " bytes");
     }
     try {
       return coordinator
@@ -69,7 +71,8 @@ final class ConnectorRoutes {
           .put(ConnectorSettings.parse(name, request.body()), ChangeRequest.of(request))
           .thenApply(ConnectorRoutes::reply);
     } catch (ConfigException mistake) {
-      throw Problem.badRequest(String.valueOf(mistake.getMessage()).replaceFirst("\\R *hint:", ";"));
+      throw Problem.badRequest(
+          String.valueOf(mistake.getMessage()).replaceFirst("\\R *hint:", ";"));
     }
   }
 

@@ -1,10 +1,11 @@
 package dev.insitu.api.routes;
 
-import java.util.concurrent.CompletableFuture;
-import dev.insitu.host.config.ConnectorSettings;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.http.Problem;
+import dev.insitu.host.config.ConnectorSettings;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** What the HTTP API needs to manage the cluster's connectors. It never gets a secret back. */
 public interface ConnectorsApi {
   /**

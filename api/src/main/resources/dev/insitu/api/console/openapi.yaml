@@ -668,6 +668,7 @@ paths:
         default: {$ref: "#/components/responses/Problem"}
   /v1/queue:
     get:
+      operationId: readQueue
       summary: "Cases, worst first: by severity, and then by probability"
       tags: [coordinator]
       security: [{token: [read]}]
@@ -691,10 +692,11 @@ paths:
                 properties:
                   cases: {type: array, items: {$ref: "#/components/schemas/Case"}}
                   next: {type: string, description: "Pass it as before to go on. It is left out at the end."}
-            text/csv: {}
+            text/csv: {schema: {type: string}}
         default: {$ref: "#/components/responses/Problem"}
   /v1/coordinators:
     get:
+      operationId: listCoordinators
       summary: Where clients reach each coordinator
       tags: [coordinator]
       security: [{token: [read]}]

@@ -29,7 +29,9 @@ import org.junit.jupiter.api.Test;
 
 class CoordinatorRoutesTest {
   private static final String FOLLOW =
-      "GET /v1/alerts?from=0 HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "Accept: text/event-stream\r\n";
+      "GET /v1/alerts?from=0 HTTP/1.1\r\nHost: node\r\n"
+          + AUTHORIZATION
+          + "Accept: text/event-stream\r\n";
   private static final Command.Gap GAP = new Command.Gap("s3", 1, 2, 3);
 
   private final FakeCoordinator coordinator = new FakeCoordinator();

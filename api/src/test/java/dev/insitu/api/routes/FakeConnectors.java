@@ -1,9 +1,11 @@
 package dev.insitu.api.routes;
 
-import java.util.concurrent.CompletableFuture;
-import dev.insitu.host.config.ConnectorSettings;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import dev.insitu.host.config.ConnectorSettings;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** One connector, whatever is put or deleted. */
 final class FakeConnectors implements ConnectorsApi {
   private static final String SETTINGS =

@@ -1,6 +1,5 @@
 package dev.insitu.api.routes;
 
-import java.util.List;
 import static dev.insitu.api.routes.TestClient.AUTHORIZATION;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -14,6 +13,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.zip.GZIPOutputStream;
@@ -26,7 +26,11 @@ class HttpServerTest {
   private static final String EVENTS = "/v1/streams/calls/events";
   private static final String BATCH = "caller,premium\n" + "x".repeat(700) + ",1\n";
   private static final String POST =
-      "POST " + EVENTS + " HTTP/1.1\r\nHost: node\r\n" + AUTHORIZATION + "Content-Type: text/csv\r\n";
+      "POST "
+          + EVENTS
+          + " HTTP/1.1\r\nHost: node\r\n"
+          + AUTHORIZATION
+          + "Content-Type: text/csv\r\n";
   private static final String READY = "GET /ready HTTP/1.1\r\nHost: node\r\n\r\n";
 
   private final FakeSite site = new FakeSite();
@@ -45,7 +49,8 @@ class HttpServerTest {
   @Test
   void onlyHttp10MayLackAHost() throws IOException {
     TestClient client = serve(HttpLimits.DEFAULT);
-    assertThat(client.converse("GET /ready HTTP/1.1\r\nConnection: close\r\n\r\n")).startsWith("HTTP/1.1 400");
+    assertThat(client.converse("GET /ready HTTP/1.1\r\nConnection: close\r\n\r\n"))
+        .startsWith("HTTP/1.1 400");
     assertThat(client.converse("GET /ready HTTP/1.0\r\n\r\n")).startsWith("HTTP/1.1 200");
   }
 
@@ -56,7 +61,8 @@ class HttpServerTest {
     String tag = client.get("/v1/rules/a").header("ETag");
 
     Answer same = client.get("/v1/rules/a", "If-None-Match", tag);
-    assertThat(List.of(same.status(), same.header("ETag"), same.body())).containsExactly(304, tag, "");
+    assertThat(List.of(same.status(), same.header("ETag"), same.body()))
+        .containsExactly(304, tag, "");
     assertThat(client.get("/v1/rules/a", "If-None-Match", "\"other\"").status()).isEqualTo(200);
   }
 
@@ -135,7 +141,8 @@ class HttpServerTest {
   void anEventStreamHasNoChunksForAnOldClientAndNoBodyForHead() throws IOException {
     server = Api.forCoordinator(TestClient.settings(HttpLimits.DEFAULT), new FakeCoordinator());
     TestClient client = new TestClient(server);
-    String rest = "\r\nHost: node\r\nAccept: text/event-stream\r\n" + TestClient.AUTHORIZATION + "\r\n";
+    String rest =
+        "\r\nHost: node\r\nAccept: text/event-stream\r\n" + TestClient.AUTHORIZATION + "\r\n";
 
     try (Socket socket = client.open("GET /v1/alerts HTTP/1.0" + rest)) {
       assertThat(TestClient.readThrough(socket, "\r\n\r\n"))

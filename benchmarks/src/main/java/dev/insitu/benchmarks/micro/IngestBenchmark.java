@@ -33,7 +33,8 @@ import org.openjdk.jmh.annotations.Warmup;
 public class IngestBenchmark {
   private static final int EVENTS = 1_000;
 
-  @Param({"NDJSON", "CSV"}) public BatchFormat format;
+  @Param({"NDJSON", "CSV"})
+  public BatchFormat format;
 
   private final Intake intake = new Intake("s0", Traffic.CALLS, 0, 0);
   private byte[] body;

@@ -1,13 +1,12 @@
 package dev.insitu.casework.backup;
 
-import dev.insitu.alertlog.change.ConnectorRows;
-import dev.insitu.protocol.proto.StoredConnector;
 import dev.insitu.alertlog.catalog.NamedRule;
 import dev.insitu.alertlog.catalog.RestoredVersions;
 import dev.insitu.alertlog.catalog.RuleSet;
 import dev.insitu.alertlog.catalog.RuleVersion;
 import dev.insitu.alertlog.catalog.Rulebook;
 import dev.insitu.alertlog.change.AuditTrail;
+import dev.insitu.alertlog.change.ConnectorRows;
 import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.alertlog.records.RecordLog;
 import dev.insitu.alertlog.store.KeyValueStore;
@@ -33,6 +32,7 @@ import dev.insitu.protocol.proto.SavedList;
 import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.protocol.proto.SavedRecords;
 import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.protocol.proto.StoredConnector;
 import dev.insitu.rules.Schema;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -95,7 +95,7 @@ public final class BackupPieces {
                 .setAlerts(extentOf(records))
                 .setShadows(extentOf(records.of(true)))
                 .addAllConnectors(connectors.live().stream().map(StoredConnector::getName).toList())
-.setNextCase(cases.nextId()));
+                .setNextCase(cases.nextId()));
   }
 
   private static LogExtent.Builder extentOf(RecordLog log) {

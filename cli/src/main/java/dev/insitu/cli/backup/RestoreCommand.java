@@ -1,6 +1,5 @@
 package dev.insitu.cli.backup;
 
-import dev.insitu.protocol.proto.BackupHead;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.backup.BackupReader;
@@ -15,6 +14,7 @@ import dev.insitu.cli.client.Target;
 import dev.insitu.cli.rules.RuleRestore;
 import dev.insitu.cli.rules.StreamsCommand;
 import dev.insitu.cli.rules.TablesCommand;
+import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BackupPiece;
 import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.rules.Lateness;
@@ -102,9 +102,13 @@ public final class RestoreCommand implements Callable<Integer> {
     return allLive ? 0 : Failures.FOUND_WANTING;
   }
 
-  private void noteLostConnectors(Nodes coordinators, BackupHead head) throws IOException, InterruptedException {
+  private void noteLostConnectors(Nodes coordinators, BackupHead head)
+      throws IOException, InterruptedException {
     List<String> lost = new ArrayList<>(head.getConnectorsList());
-    coordinators.get("/v1/connectors").get("connectors").forEach(it -> lost.remove(it.get("name").asText()));
+    coordinators
+        .get("/v1/connectors")
+        .get("connectors")
+        .forEach(it -> lost.remove(it.get("name").asText()));
     if (!lost.isEmpty()) {
       output.note(
           "warning: a backup holds no connector's settings, and the cluster lacks these; put them again: "

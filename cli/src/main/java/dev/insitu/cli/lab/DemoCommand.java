@@ -56,7 +56,8 @@ public final class DemoCommand implements Callable<Integer> {
 
   static String barring(String rules) {
     return "CREATE LIST barred;\n"
-        + rules.replaceFirst("(RULE premium_roaming[^;]*);", "$1\nTHEN ADD KEY TO LIST barred FOR 1 DAY;");
+        + rules.replaceFirst(
+            "(RULE premium_roaming[^;]*);", "$1\nTHEN ADD KEY TO LIST barred FOR 1 DAY;");
   }
 
   private void playIn(Path folder) throws IOException {

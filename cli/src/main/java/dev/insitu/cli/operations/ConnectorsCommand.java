@@ -1,17 +1,17 @@
 package dev.insitu.cli.operations;
 
-import picocli.CommandLine.Parameters;
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.Output;
-import dev.insitu.cli.client.Target;
 import dev.insitu.cli.client.Nodes;
+import dev.insitu.cli.client.Target;
+import dev.insitu.host.config.ConnectorSettings;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import dev.insitu.host.config.ConnectorSettings;
-import picocli.CommandLine.Mixin;
-import java.nio.file.Path;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.JsonNode;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
 
 @Command(
     name = "connectors",
@@ -19,12 +19,15 @@ import picocli.CommandLine.Command;
 public final class ConnectorsCommand {
   private static final String PATH = "/v1/connectors";
 
-  @Command(description = "Sets a connector, or replaces all its settings. Its secrets can't be shown again.")
+  @Command(
+      description =
+          "Sets a connector, or replaces all its settings. Its secrets can't be shown again.")
   void put(
       @Mixin Target target,
       @Mixin Output output,
       @Parameters(paramLabel = "NAME") String name,
-      @Parameters(paramLabel = "FILE", description = "Its settings, in JSON. It may be /dev/stdin.") Path file)
+      @Parameters(paramLabel = "FILE", description = "Its settings, in JSON. It may be /dev/stdin.")
+          Path file)
       throws IOException, InterruptedException {
     String settings = ConnectorSettings.read(name, file).json();
     JsonNode put = target.coordinators().change("PUT", pathOf(name), settings);
@@ -38,14 +41,16 @@ public final class ConnectorsCommand {
   }
 
   @Command(description = "Shows one connector's settings, without its secrets.")
-  void show(@Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
+  void show(
+      @Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
     JsonNode one = target.coordinators().get(pathOf(name));
     output.result(one, () -> output.file(one.get("settings").toPrettyString()));
   }
 
   @Command(description = "Stops a connector, also one that a node's file still has.")
-  void delete(@Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
+  void delete(
+      @Mixin Target target, @Mixin Output output, @Parameters(paramLabel = "NAME") String name)
       throws IOException, InterruptedException {
     JsonNode deleted = target.coordinators().change("DELETE", pathOf(name), "");
     output.result(deleted, () -> output.line(name + " is deleted"));

@@ -2,14 +2,13 @@ package dev.insitu.host.config;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 
 /**
  * The other systems that a node takes events from, gives alerts to, or lets people sign in at.
  *
  * <p>Kafka and webhooks spare the operator a program that copies events or alerts over HTTP, a gain
- * that was not measured. They are off until they are given their addresses. Turn Kafka on
- * where events are in topics already or alerts must reach one exactly once, and the webhook for a
+ * that was not measured. They are off until they are given their addresses. Turn Kafka on where
+ * events are in topics already or alerts must reach one exactly once, and the webhook for a
  * receiver that can drop repeats. See journal/kafka-exactly-once.md.
  */
 public record Connections(List<ConnectorSettings> connectors, Optional<OpenIdSettings> openId) {

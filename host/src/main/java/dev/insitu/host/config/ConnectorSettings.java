@@ -1,19 +1,20 @@
 package dev.insitu.host.config;
 
-import java.util.Set;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Optional;
-import java.util.TreeMap;
 import java.util.List;
 import java.util.Map;
-import java.net.URI;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.nio.file.Path;
-import java.io.IOException;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.core.JsonProcessingException;
+
 /**
  * One connector, as a client sets it or a node's file has it. Exactly one of {@code webhook} and
  * {@code kafka} is there, and the latter has one source or one topic of alerts.
@@ -41,7 +42,12 @@ public record ConnectorSettings(
 
   /** Any other of Kafka's properties may hold a secret. */
   private static final Set<String> SHOWN_PROPERTIES =
-      Set.of("bootstrap.servers", "security.protocol", "sasl.mechanism", "client.id", "compression.type");
+      Set.of(
+          "bootstrap.servers",
+          "security.protocol",
+          "sasl.mechanism",
+          "client.id",
+          "compression.type");
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -74,31 +80,46 @@ public record ConnectorSettings(
     Setting type = all.get("type");
     return switch (type.text()) {
       case WEBHOOK -> webhook(name, all.allow(with(WebhookSettings.FIELDS, "type")), readsFiles);
-      case KAFKA_ALERTS -> alerts(name, all.get("client"), all.allow(with(KafkaSettings.SINK_FIELDS, "type", "client")));
+      case KAFKA_ALERTS ->
+          alerts(
+              name,
+              all.get("client"),
+              all.allow(with(KafkaSettings.SINK_FIELDS, "type", "client")));
       case KAFKA_SOURCE ->
-          source(name, all.get("site").text(), all.get("client"), all.allow(with(KafkaSettings.SOURCE_FIELDS, "type", "client", "site")));
+          source(
+              name,
+              all.get("site").text(),
+              all.get("client"),
+              all.allow(with(KafkaSettings.SOURCE_FIELDS, "type", "client", "site")));
       default ->
           throw type.mistake(
-              "this is no type of connector", "choose from " + String.join(", ", WEBHOOK, KAFKA_ALERTS, KAFKA_SOURCE));
+              "this is no type of connector",
+              "choose from " + String.join(", ", WEBHOOK, KAFKA_ALERTS, KAFKA_SOURCE));
     };
   }
 
   /** Those of a node's file. The site is empty for a coordinator. */
   static List<ConnectorSettings> readAll(Setting node, String site) {
     List<ConnectorSettings> all = new ArrayList<>();
-    node.find("kafka").ifPresent(kafka -> all.addAll(site.isEmpty() ? topicsOfAlerts(kafka) : sources(kafka, site)));
+    node.find("kafka")
+        .ifPresent(
+            kafka -> all.addAll(site.isEmpty() ? topicsOfAlerts(kafka) : sources(kafka, site)));
     if (!site.isEmpty()) {
       Optional<Setting> misplaced = node.find("webhook").or(() -> node.find("webhooks"));
       if (misplaced.isPresent()) {
-        throw misplaced.get().mistake("a site has no alerts to post", "move this to the coordinators' files");
+        throw misplaced
+            .get()
+            .mistake("a site has no alerts to post", "move this to the coordinators' files");
       }
     }
-    node.find("webhook").ifPresent(one -> all.add(webhook(WEBHOOK, one.allow(with(WebhookSettings.FIELDS)), true)));
+    node.find("webhook")
+        .ifPresent(one -> all.add(webhook(WEBHOOK, one.allow(with(WebhookSettings.FIELDS)), true)));
     for (Setting item : node.find("webhooks").map(Setting::items).orElse(List.of())) {
       Setting given = item.allow(with(WebhookSettings.FIELDS, "name")).get("name");
       String name = given.text().equals(WEBHOOK) ? NAMED_WEBHOOK : given.text();
       if (!given.text().matches("[\\w-]{1,64}")) {
-        throw given.mistake("this is no webhook's name", "use up to 64 letters, digits, '_' and '-'");
+        throw given.mistake(
+            "this is no webhook's name", "use up to 64 letters, digits, '_' and '-'");
       } else if (all.stream().anyMatch(other -> other.name().equals(name))) {
         throw given.mistake("'" + given.text() + "' is taken", "choose another name");
       }
@@ -130,8 +151,11 @@ public record ConnectorSettings(
       all.add(source(site + "." + topic, site, client, item));
     }
     for (int i = 0; i < all.size(); i++) {
-      if (all.stream().limit(i).anyMatch(all.get(i)::sharesTopicWith) || all.stream().anyMatch(all.get(i)::feeds)) {
-        throw items.get(i).mistake("a topic is used twice", "read each once, and read no dead letters");
+      if (all.stream().limit(i).anyMatch(all.get(i)::sharesTopicWith)
+          || all.stream().anyMatch(all.get(i)::feeds)) {
+        throw items
+            .get(i)
+            .mistake("a topic is used twice", "read each once, and read no dead letters");
       }
     }
     return all;
@@ -142,17 +166,29 @@ public record ConnectorSettings(
     WebhookSettings webhook = WebhookSettings.read(setting, progressName, readsFiles);
     ObjectNode json = ((ObjectNode) setting.tree()).without("name");
     webhook.authority().ifPresent(text -> json.put("authority", text));
-    return new ConnectorSettings(name, "", text(WEBHOOK, json), Optional.of(webhook), Optional.empty());
+    return new ConnectorSettings(
+        name, "", text(WEBHOOK, json), Optional.of(webhook), Optional.empty());
   }
 
   private static ConnectorSettings alerts(String name, Setting client, Setting sink) {
     ObjectNode json = ((ObjectNode) sink.tree()).set("client", client.tree());
-    return new ConnectorSettings(name, "", text(KAFKA_ALERTS, json), Optional.empty(), Optional.of(KafkaSettings.ofSink(client, sink)));
+    return new ConnectorSettings(
+        name,
+        "",
+        text(KAFKA_ALERTS, json),
+        Optional.empty(),
+        Optional.of(KafkaSettings.ofSink(client, sink)));
   }
 
-  private static ConnectorSettings source(String name, String site, Setting client, Setting source) {
+  private static ConnectorSettings source(
+      String name, String site, Setting client, Setting source) {
     ObjectNode json = ((ObjectNode) source.tree()).put("site", site).set("client", client.tree());
-    return new ConnectorSettings(name, site, text(KAFKA_SOURCE, json), Optional.empty(), Optional.of(KafkaSettings.ofSource(client, source)));
+    return new ConnectorSettings(
+        name,
+        site,
+        text(KAFKA_SOURCE, json),
+        Optional.empty(),
+        Optional.of(KafkaSettings.ofSource(client, source)));
   }
 
   /** Equal settings have the same text, in whatever order they were written. */
@@ -186,7 +222,8 @@ public record ConnectorSettings(
   /** Whether the other would read this one's dead letters. */
   public boolean feeds(ConnectorSettings other) {
     return site.equals(other.site)
-        && sources().anyMatch(own -> other.sources().anyMatch(it -> it.topic().equals(own.deadLetters())));
+        && sources()
+            .anyMatch(own -> other.sources().anyMatch(it -> it.topic().equals(own.deadLetters())));
   }
 
   /** The rules that it chooses by name. */
@@ -213,8 +250,16 @@ public record ConnectorSettings(
     webhook.ifPresent(
         it -> {
           URI url = it.url();
-          String origin = url.getScheme() + "://" + url.getHost() + (url.getPort() < 0 ? "" : ":" + url.getPort());
-          shown.put("url", url.toString().replaceFirst("/$", "").equals(origin) ? url.toString() : origin + "/" + HIDDEN);
+          String origin =
+              url.getScheme()
+                  + "://"
+                  + url.getHost()
+                  + (url.getPort() < 0 ? "" : ":" + url.getPort());
+          shown.put(
+              "url",
+              url.toString().replaceFirst("/$", "").equals(origin)
+                  ? url.toString()
+                  : origin + "/" + HIDDEN);
           it.token().ifPresent(any -> shown.put("token", HIDDEN));
         });
     kafka.stream()

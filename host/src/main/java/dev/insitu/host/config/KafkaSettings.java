@@ -1,12 +1,11 @@
 package dev.insitu.host.config;
 
-import java.util.TreeMap;
 import dev.insitu.ingest.RowForm;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.Pattern;
 
 /**
@@ -33,7 +32,10 @@ public record KafkaSettings(Map<String, String> client, List<Source> sources, Li
   public record Sink(String topic, AlertChoice choice) {}
 
   static KafkaSettings ofSink(Setting client, Setting sink) {
-    return new KafkaSettings(properties(client), List.of(), List.of(new Sink(topic(sink.get("topic")), AlertChoice.read(sink))));
+    return new KafkaSettings(
+        properties(client),
+        List.of(),
+        List.of(new Sink(topic(sink.get("topic")), AlertChoice.read(sink))));
   }
 
   static KafkaSettings ofSource(Setting client, Setting source) {
@@ -54,8 +56,8 @@ public record KafkaSettings(Map<String, String> client, List<Source> sources, Li
   }
 
   /**
-   * The properties by which Kafka's client would send the contents of a node's files to others. Only
-   * that node's own file may have them.
+   * The properties by which Kafka's client would send the contents of a node's files to others.
+   * Only that node's own file may have them.
    */
   public Map<String, String> localProperties() {
     Map<String, String> local = new TreeMap<>(client);
@@ -66,7 +68,8 @@ public record KafkaSettings(Map<String, String> client, List<Source> sources, Li
   private static boolean isLocal(String name, String value) {
     return name.startsWith("config.providers")
         || (name.startsWith("sasl.oauthbearer.")
-            && (name.endsWith(".file") || (name.endsWith(".url") && !value.matches("(?i)https?://[^,]*"))));
+            && (name.endsWith(".file")
+                || (name.endsWith(".url") && !value.matches("(?i)https?://[^,]*"))));
   }
 
   private static RowForm form(Setting source) {

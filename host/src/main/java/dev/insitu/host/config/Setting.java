@@ -1,16 +1,15 @@
 package dev.insitu.host.config;
 
-import java.util.TreeMap;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import com.fasterxml.jackson.databind.node.JsonNodeFactory;
-import com.fasterxml.jackson.databind.util.RawValue;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonLocation;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -21,6 +20,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /** A JSON value that remembers where it was written, so that a complaint can point at it. */
 final class Setting {
@@ -129,7 +129,9 @@ final class Setting {
     } else if (isList()) {
       return nodes.arrayNode().addAll(items.stream().map(Setting::tree).toList());
     }
-    return kind == JsonToken.VALUE_STRING ? nodes.textNode(text) : nodes.rawValueNode(new RawValue(text));
+    return kind == JsonToken.VALUE_STRING
+        ? nodes.textNode(text)
+        : nodes.rawValueNode(new RawValue(text));
   }
 
   boolean isList() {

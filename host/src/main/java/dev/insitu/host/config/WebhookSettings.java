@@ -1,20 +1,20 @@
 package dev.insitu.host.config;
 
-import java.nio.file.Files;
-import java.util.stream.Collectors;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.io.IOException;
-import java.io.ByteArrayInputStream;
-import java.util.regex.Pattern;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import java.security.cert.CertificateFactory;
-import java.security.cert.CertificateException;
-import java.security.cert.Certificate;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpRequest;
-import java.util.ArrayList;
+import java.nio.file.Files;
+import java.security.cert.Certificate;
+import java.security.cert.CertificateException;
+import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Where a coordinator posts the alerts.
@@ -26,15 +26,23 @@ import java.util.Optional;
  * @param mostAtOnce how many records of different keys may be on their way
  */
 public record WebhookSettings(
-    URI url, Optional<String> token, String name, AlertChoice choice, boolean fromOldest, Optional<String> authority, int mostAtOnce) {
-  static final List<String> FIELDS = List.of("url", "token", "rules", "minSeverity", "from", "authority", "atOnce");
+    URI url,
+    Optional<String> token,
+    String name,
+    AlertChoice choice,
+    boolean fromOldest,
+    Optional<String> authority,
+    int mostAtOnce) {
+  static final List<String> FIELDS =
+      List.of("url", "token", "rules", "minSeverity", "from", "authority", "atOnce");
 
   private static final Pattern CERTIFICATE =
- Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
+      Pattern.compile("-----BEGIN CERTIFICATE-----[^-]+-----END CERTIFICATE-----");
   private static final int USUAL_AT_ONCE = 16;
   private static final int MOST_AT_ONCE = 64;
 
-  public WebhookSettings(URI url, Optional<String> token, String name, AlertChoice choice, boolean fromOldest) {
+  public WebhookSettings(
+      URI url, Optional<String> token, String name, AlertChoice choice, boolean fromOldest) {
     this(url, token, name, choice, fromOldest, Optional.empty(), USUAL_AT_ONCE);
   }
 
@@ -54,9 +62,11 @@ public record WebhookSettings(
     return certificatesIn(authority.orElse(""));
   }
 
-  private static List<? extends Certificate> certificatesIn(String pem) throws CertificateException {
+  private static List<? extends Certificate> certificatesIn(String pem)
+      throws CertificateException {
     return List.copyOf(
-        CertificateFactory.getInstance("X.509").generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8))));
+        CertificateFactory.getInstance("X.509")
+            .generateCertificates(new ByteArrayInputStream(pem.getBytes(UTF_8))));
   }
 
   /** It keeps only the certificates, since a file may hold a key beside them. */
@@ -67,13 +77,18 @@ public record WebhookSettings(
               ? Files.readString(setting.readableFile(), ISO_8859_1)
               : setting.text();
       String pem =
-          CERTIFICATE.matcher(text).results().map(found -> found.group() + "\n").collect(Collectors.joining());
+          CERTIFICATE
+              .matcher(text)
+              .results()
+              .map(found -> found.group() + "\n")
+              .collect(Collectors.joining());
       if (certificatesIn(pem).isEmpty()) {
         throw new CertificateException();
       }
       return pem;
     } catch (IOException | CertificateException unfit) {
-      throw setting.mistake("this holds no certificate", "give one in PEM, from -----BEGIN CERTIFICATE----- on");
+      throw setting.mistake(
+          "this holds no certificate", "give one in PEM, from -----BEGIN CERTIFICATE----- on");
     }
   }
 

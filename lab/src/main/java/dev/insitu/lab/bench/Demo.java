@@ -1,11 +1,6 @@
 package dev.insitu.lab.bench;
 
-import java.util.concurrent.BlockingQueue;
 import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.Comparator;
-import java.util.HashMap;
 import dev.insitu.lab.client.Answers;
 import dev.insitu.lab.client.Client;
 import dev.insitu.lab.client.Clock;
@@ -19,6 +14,11 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.site.baseline.CentralCost;
 import java.io.IOException;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Plays calls with planted frauds into a cluster, for an audience. */
@@ -130,7 +130,11 @@ public final class Demo {
       Command.Alert alert = barring.take();
       String site =
           client.sites().stream()
-              .min(Comparator.comparing(it -> alert.evidence().stream().anyMatch(call -> call.event().site().equals(it))))
+              .min(
+                  Comparator.comparing(
+                      it ->
+                          alert.evidence().stream()
+                              .anyMatch(call -> call.event().site().equals(it))))
               .orElseThrow();
       String path = "/v1/lists/" + listsByRule.get(alert.rule()) + "/" + alert.key();
       for (long untilMs = Clock.nowMs() + BAR_PATIENCE_MS; Clock.nowMs() < untilMs; ) {

@@ -1,21 +1,17 @@
 package dev.insitu.lab.simulator;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import dev.insitu.alertlog.store.CommandRouter;
-import dev.insitu.alertlog.store.StateHandler;
 import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.alertlog.store.CommandRouter;
 import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.alertlog.store.StateHandler;
 import dev.insitu.casework.Casework;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.ActionResults;
-import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.protocol.proto.ActionOutcome.Result;
 import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListVersion;
@@ -23,7 +19,9 @@ import dev.insitu.rules.Action;
 import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.Rule;
 import dev.insitu.site.list.SiteLists;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -88,7 +86,8 @@ final class ActionCheck implements StateHandler {
 
   private void lookAhead() {
     Command next = ahead.poll();
-    CommandBody body = next instanceof Command.Envelope it ? it.body() : CommandBody.getDefaultInstance();
+    CommandBody body =
+        next instanceof Command.Envelope it ? it.body() : CommandBody.getDefaultInstance();
     afterCommand = () -> {};
     if (next instanceof Command.Alert alert) {
       expect(alert);
@@ -100,7 +99,11 @@ final class ActionCheck implements StateHandler {
       afterCommand = () -> notePut(list, before);
     } else if (body.hasExpireListEntries()) {
       long atMs = body.getExpireListEntries().getAtMs();
-      afterCommand = () -> owedUntilMs.entrySet().removeIf(owed -> owed.getValue() <= atMs && find(owed.getKey()).isEmpty());
+      afterCommand =
+          () ->
+              owedUntilMs
+                  .entrySet()
+                  .removeIf(owed -> owed.getValue() <= atMs && find(owed.getKey()).isEmpty());
     }
   }
 
@@ -137,22 +140,25 @@ final class ActionCheck implements StateHandler {
     Optional<ListEntry> before = alert.key().isEmpty() ? Optional.empty() : find(place);
     ListVersion version = log.lists().head(place.list()).getVersion();
     long offset = log.records().written();
-    afterCommand = () -> {
-    ActionOutcome outcome =
-        log.records().find(offset).orElse(null) instanceof Command.Alert it ? it.action() : null;
-    boolean isDue = action != null && log.records().written() > offset;
-    require(isDue == (outcome != null), alert, "has an action, or lacks one");
-    if (outcome == null || !ActionResults.hasActed(outcome)) {
-      require(
-          version.equals(log.lists().head(place.list()).getVersion()),
-          alert,
-          "has not acted, but has changed the list");
-    }
-    if (action != null && outcome != null) {
-      results.merge(outcome.getResult(), 1, Integer::sum);
-      judge(alert, action, outcome.getResult(), before);
-    }
-    };
+    afterCommand =
+        () -> {
+          ActionOutcome outcome =
+              log.records().find(offset).orElse(null) instanceof Command.Alert it
+                  ? it.action()
+                  : null;
+          boolean isDue = action != null && log.records().written() > offset;
+          require(isDue == (outcome != null), alert, "has an action, or lacks one");
+          if (outcome == null || !ActionResults.hasActed(outcome)) {
+            require(
+                version.equals(log.lists().head(place.list()).getVersion()),
+                alert,
+                "has not acted, but has changed the list");
+          }
+          if (action != null && outcome != null) {
+            results.merge(outcome.getResult(), 1, Integer::sum);
+            judge(alert, action, outcome.getResult(), before);
+          }
+        };
   }
 
   private void judge(
@@ -221,7 +227,8 @@ final class ActionCheck implements StateHandler {
         .forEach(place -> breaches.accept(place + " has gone before its time"));
     for (CoordinatorMachine machine : world.coordinators) {
       AlertLogStateMachine theirs = machine.coordinator().alertLog();
-      if (theirs.appliedIndex() == log.appliedIndex() && !List.copyOf(theirs.lists().heads()).equals(List.copyOf(log.lists().heads()))) {
+      if (theirs.appliedIndex() == log.appliedIndex()
+          && !List.copyOf(theirs.lists().heads()).equals(List.copyOf(log.lists().heads()))) {
         breaches.accept(machine.name + " has other lists than its log gives");
       }
     }

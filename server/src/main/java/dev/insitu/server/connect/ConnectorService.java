@@ -1,41 +1,41 @@
 package dev.insitu.server.connect;
 
-import java.util.concurrent.Semaphore;
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.server.change.ChangeTry;
 import dev.insitu.alertlog.AlertLogStateMachine;
-import dev.insitu.protocol.proto.StoredConnector;
-import dev.insitu.connectors.Webhook;
-import dev.insitu.connectors.KafkaSink;
-import java.util.function.Supplier;
-import dev.insitu.protocol.codec.CommandCodec;
-import dev.insitu.host.config.KafkaSettings;
-import dev.insitu.api.routes.ChangeRequest;
-import dev.insitu.protocol.proto.ChangeOutcome;
-import dev.insitu.server.runtime.CoreThread;
-import dev.insitu.protocol.message.Command;
-import dev.insitu.host.config.ConnectorSettings;
-import dev.insitu.server.runtime.NodeRuntime;
-import dev.insitu.protocol.proto.CommandBody;
-import java.util.function.Function;
-import dev.insitu.api.routes.CoordinatorApi;
-import java.util.function.Predicate;
-import dev.insitu.rules.Schema;
-import dev.insitu.api.routes.ConnectorsApi;
-import dev.insitu.api.http.FeatureGate;
-import dev.insitu.api.routes.Act;
-import dev.insitu.connectors.Connector;
-import dev.insitu.protocol.proto.SiteConnectors;
-import java.util.List;
-import java.util.Optional;
-import dev.insitu.server.change.ChangeService;
-import dev.insitu.api.http.Problem;
-import java.util.Map;
-import java.util.stream.Stream;
 import dev.insitu.alertlog.change.ConnectorRows;
+import dev.insitu.api.http.FeatureGate;
+import dev.insitu.api.http.Problem;
+import dev.insitu.api.routes.Act;
+import dev.insitu.api.routes.ChangeRequest;
+import dev.insitu.api.routes.ConnectorsApi;
+import dev.insitu.api.routes.CoordinatorApi;
+import dev.insitu.connectors.Connector;
+import dev.insitu.connectors.KafkaSink;
+import dev.insitu.connectors.Webhook;
+import dev.insitu.host.config.ConnectorSettings;
+import dev.insitu.host.config.KafkaSettings;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ChangeOutcome;
+import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.SiteConnectors;
+import dev.insitu.protocol.proto.StoredConnector;
+import dev.insitu.rules.Schema;
 import dev.insitu.server.change.Change;
+import dev.insitu.server.change.ChangeService;
+import dev.insitu.server.change.ChangeTry;
+import dev.insitu.server.runtime.CoreThread;
+import dev.insitu.server.runtime.NodeRuntime;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Keeps the cluster's connectors in the coordinators' log, and runs those that carry alerts. */
 public final class ConnectorService implements ConnectorsApi, AutoCloseable {
@@ -79,11 +79,20 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
   private Connector make(ConnectorSettings settings, StoredConnector row) {
     if (settings.webhook().isPresent()) {
       String suffix = row.getFollowsDeletion() ? "@" + row.getCreatedMs() : "";
-      return new Webhook(settings.webhook().get(), row.getCreatedMs(), coordinator, name -> progress.apply(name + suffix));
+      return new Webhook(
+          settings.webhook().get(),
+          row.getCreatedMs(),
+          coordinator,
+          name -> progress.apply(name + suffix));
     }
     KafkaSettings kafka = settings.kafka().orElseThrow();
     KafkaSettings.Sink sink = kafka.alerts().get(0);
-    return new KafkaSink(kafka, sink, coordinator, () -> runtime.log().barrier(), progress.apply("kafka:" + sink.topic()));
+    return new KafkaSink(
+        kafka,
+        sink,
+        coordinator,
+        () -> runtime.log().barrier(),
+        progress.apply("kafka:" + sink.topic()));
   }
 
   /** A log that is being replayed has connectors that were deleted long ago. */
@@ -105,18 +114,25 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
   }
 
   private List<StoredConnector> newsAmong(List<StoredConnector> offers) {
-    return offers.stream().filter(it -> ConnectorRows.taken(state.connectors().all(), it).isPresent()).toList();
+    return offers.stream()
+        .filter(it -> ConnectorRows.taken(state.connectors().all(), it).isPresent())
+        .toList();
   }
 
   /** Completes once this node has applied them. */
   private CompletableFuture<?> logNews(List<StoredConnector> offers) {
     List<Command> entry =
         newsAmong(offers).stream()
-            .<Command>map(row -> new Command.Envelope(CommandBody.newBuilder().setOfferConnector(row).build()))
+            .<Command>map(
+                row ->
+                    new Command.Envelope(CommandBody.newBuilder().setOfferConnector(row).build()))
             .toList();
     return entry.isEmpty()
         ? CompletableFuture.completedFuture(true)
-        : runtime.log().append(CommandCodec.encode(entry)).thenCompose(logged -> runtime.log().barrier());
+        : runtime
+            .log()
+            .append(CommandCodec.encode(entry))
+            .thenCompose(logged -> runtime.log().barrier());
   }
 
   /** Any thread may call it. What is dropped will be repeated. */
@@ -140,12 +156,15 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
                     .filter(isRule.negate())
                     .sorted()
                     .findFirst()
-                    .map("one of its connectors chooses the rule %s, which the cluster lacks"::formatted));
+                    .map(
+                        "one of its connectors chooses the rule %s, which the cluster lacks"
+                            ::formatted));
   }
 
   @Override
   public CompletableFuture<List<Listed>> all() {
-    return whenUpToDate(() -> state.connectors().live().stream().map(ConnectorService::listed).toList());
+    return whenUpToDate(
+        () -> state.connectors().live().stream().map(ConnectorService::listed).toList());
   }
 
   @Override
@@ -167,7 +186,8 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
               StoredConnector.Builder row =
                   StoredConnector.newBuilder()
                       .setName(name)
-                      .setSite(state.connectors().named(name).map(StoredConnector::getSite).orElse(""))
+                      .setSite(
+                          state.connectors().named(name).map(StoredConnector::getSite).orElse(""))
                       .setChangedMs(runtime.nowMs());
               return change(row.build(), "delete", "", request);
             })
@@ -175,7 +195,8 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
   }
 
   private void requireFit(ConnectorSettings settings) {
-    if (!settings.site().isEmpty() && !runtime.topology().siteList().names().contains(settings.site())) {
+    if (!settings.site().isEmpty()
+        && !runtime.topology().siteList().names().contains(settings.site())) {
       throw Problem.badRequest("the cluster has no site '" + settings.site() + "'");
     }
     for (KafkaSettings.Source source : settings.sources().toList()) {
@@ -185,18 +206,25 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
     }
     Stream<ConnectorSettings> beside =
         state.connectors().live().stream()
-            .filter(row -> row.getSite().equals(settings.site()) && !row.getName().equals(settings.name()))
+            .filter(
+                row ->
+                    row.getSite().equals(settings.site()) && !row.getName().equals(settings.name()))
             .map(NodeConnectors::settingsOf);
-    if (settings.feeds(settings) || beside.anyMatch(it -> it.feeds(settings) || settings.feeds(it))) {
+    if (settings.feeds(settings)
+        || beside.anyMatch(it -> it.feeds(settings) || settings.feeds(it))) {
       throw Problem.badRequest("a site must not read its own dead letters");
     }
-    Set<String> local = settings.kafka().map(KafkaSettings::localProperties).orElse(Map.of()).keySet();
+    Set<String> local =
+        settings.kafka().map(KafkaSettings::localProperties).orElse(Map.of()).keySet();
     if (!local.isEmpty()) {
-      throw Problem.badRequest(String.join(" and ", local) + " could send a node's files to others, so only a node's own node.json may say that");
+      throw Problem.badRequest(
+          String.join(" and ", local)
+              + " could send a node's files to others, so only a node's own node.json may say that");
     }
   }
 
-  private CompletableFuture<?> change(StoredConnector row, String verb, String detail, ChangeRequest request) {
+  private CompletableFuture<?> change(
+      StoredConnector row, String verb, String detail, ChangeRequest request) {
     Change change =
         new Change(
             verb + " " + row.getSettings(),
@@ -213,9 +241,13 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
     return switch (refusal) {
       case CHANGE_NO_SUCH_CONNECTOR -> ConnectorsApi.noSuchConnector(name);
       case CHANGE_CONNECTOR_CONFLICT ->
-          Problem.conflict("another connector has this topic, or has this name and runs elsewhere; delete that one first");
+          Problem.conflict(
+              "another connector has this topic, or has this name and runs elsewhere; delete that one first");
       case CHANGE_TOO_MANY_CONNECTORS ->
-          Problem.conflict("the coordinators, and each site, have at most " + ConnectorRows.MOST_IN_ONE_PLACE + " connectors");
+          Problem.conflict(
+              "the coordinators, and each site, have at most "
+                  + ConnectorRows.MOST_IN_ONE_PLACE
+                  + " connectors");
       default -> throw new IllegalArgumentException("no connector is refused with " + refusal);
     };
   }
@@ -232,7 +264,11 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
   }
 
   private static Listed listed(StoredConnector row) {
-    return new Listed(row.getName(), NodeConnectors.settingsOf(row).shown(), row.getChangedMs(), row.getFromFile());
+    return new Listed(
+        row.getName(),
+        NodeConnectors.settingsOf(row).shown(),
+        row.getChangedMs(),
+        row.getFromFile());
   }
 
   @Override

@@ -1,24 +1,25 @@
 package dev.insitu.server.connect;
 
-import java.util.Set;
-import java.util.function.Supplier;
-import java.util.LinkedHashMap;
+import dev.insitu.alertlog.change.ConnectorRows;
+import dev.insitu.connectors.Connector;
 import dev.insitu.host.config.ConfigException;
+import dev.insitu.host.config.ConnectorSettings;
 import dev.insitu.protocol.proto.StoredConnector;
 import dev.insitu.server.Redactor;
-import org.slf4j.Logger;
-import dev.insitu.connectors.Connector;
-import java.util.ArrayList;
-import java.util.Optional;
-import java.util.List;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import java.util.HashSet;
-import dev.insitu.host.config.ConnectorSettings;
-import dev.insitu.alertlog.change.ConnectorRows;
-import java.util.Objects;
 import dev.insitu.server.runtime.NodeRuntime;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Keeps a node's running connectors in step with those that the cluster has set, and with those of
  * its own file that the cluster has yet to take over. One thread calls {@link #follow}.
@@ -94,9 +95,15 @@ final class NodeConnectors {
     usable.forEach(
         (row, settings) ->
             wanted.put(
-                new Wanted(row.getName(), row.getSettings(), row.getFollowsDeletion() ? row.getCreatedMs() : 0, sources),
+                new Wanted(
+                    row.getName(),
+                    row.getSettings(),
+                    row.getFollowsDeletion() ? row.getCreatedMs() : 0,
+                    sources),
                 () -> maker.make(settings, row, running)));
-    runtime.connectors().follow(wanted.keySet(), it -> Objects.requireNonNull(wanted.get(it)).get());
+    runtime
+        .connectors()
+        .follow(wanted.keySet(), it -> Objects.requireNonNull(wanted.get(it)).get());
     logOverruled();
   }
 
@@ -113,12 +120,15 @@ final class NodeConnectors {
         .allMatch(
             kafka ->
                 kafka.localProperties().isEmpty()
-                    || inFile.stream().flatMap(it -> it.kafka().stream()).anyMatch(own -> own.client().equals(kafka.client())));
+                    || inFile.stream()
+                        .flatMap(it -> it.kafka().stream())
+                        .anyMatch(own -> own.client().equals(kafka.client())));
   }
 
   private void logOverruled() {
     for (ConnectorSettings own : inFile) {
-      if (running.stream().noneMatch(it -> it.json().equals(own.json())) && overruled.add(own.name())) {
+      if (running.stream().noneMatch(it -> it.json().equals(own.json()))
+          && overruled.add(own.name())) {
         LOG.warn(
             "The cluster has other settings for the connector {}, or has deleted it, so those in this node's file are not used. See 'insitu connectors list'",
             own.name());
@@ -135,6 +145,8 @@ final class NodeConnectors {
   Optional<String> warning() {
     return unfit.stream()
         .findFirst()
-        .map("it can't run the connector %s, whose settings it can't read, or which names files that its node.json does not"::formatted);
+        .map(
+            "it can't run the connector %s, whose settings it can't read, or which names files that its node.json does not"
+                ::formatted);
   }
 }

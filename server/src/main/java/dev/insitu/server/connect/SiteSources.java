@@ -1,29 +1,30 @@
 package dev.insitu.server.connect;
 
-import java.util.function.Supplier;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.proto.MessageBody;
-import dev.insitu.protocol.proto.StoredConnector;
-import dev.insitu.host.DataFormat;
-import org.slf4j.Logger;
-import dev.insitu.host.config.KafkaSettings;
-import org.slf4j.LoggerFactory;
-import java.util.Base64;
-import java.util.function.BiFunction;
-import java.nio.file.Files;
-import dev.insitu.server.runtime.CoreThread;
-import dev.insitu.protocol.message.Message;
-import dev.insitu.host.config.ConnectorSettings;
-import dev.insitu.host.config.Tokens;
-import dev.insitu.server.runtime.NodeRuntime;
+import dev.insitu.alertlog.change.ConnectorRows;
 import dev.insitu.connectors.Connector;
-import java.util.ArrayList;
+import dev.insitu.host.DataFormat;
+import dev.insitu.host.config.ConnectorSettings;
+import dev.insitu.host.config.KafkaSettings;
+import dev.insitu.host.config.Tokens;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.protocol.proto.SiteConnectors;
+import dev.insitu.protocol.proto.StoredConnector;
+import dev.insitu.server.runtime.CoreThread;
+import dev.insitu.server.runtime.NodeRuntime;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import dev.insitu.alertlog.change.ConnectorRows;
-import java.nio.file.Path;
-import java.io.IOException;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * A member's copy of its site's connectors. It lies in the data folder, so that any member can run
  * them while the site is cut off. The member compares it with a gateway's after each start, and
@@ -46,7 +47,9 @@ public final class SiteSources implements AutoCloseable {
   private int asked;
 
   public SiteSources(
-      NodeRuntime runtime, Supplier<FeatureLevel> level, BiFunction<KafkaSettings, KafkaSettings.Source, Connector> maker) {
+      NodeRuntime runtime,
+      Supplier<FeatureLevel> level,
+      BiFunction<KafkaSettings, KafkaSettings.Source, Connector> maker) {
     this.runtime = runtime;
     this.level = level;
     connectors =
@@ -54,7 +57,10 @@ public final class SiteSources implements AutoCloseable {
             runtime,
             (settings, row, all) ->
                 maker.apply(
-                    new KafkaSettings(settings.kafka().orElseThrow().client(), all.stream().flatMap(ConnectorSettings::sources).toList(), List.of()),
+                    new KafkaSettings(
+                        settings.kafka().orElseThrow().client(),
+                        all.stream().flatMap(ConnectorSettings::sources).toList(),
+                        List.of()),
                     settings.sources().findAny().orElseThrow()));
     thread = runtime.newThread("connectors");
     rows = read();
@@ -98,11 +104,14 @@ public final class SiteSources implements AutoCloseable {
   }
 
   private void send(String coordinator, boolean isAnswer) {
-    runtime.links().send(coordinator, messageOf(ConnectorRows.merged(rows, connectors.offers()), isAnswer));
+    runtime
+        .links()
+        .send(coordinator, messageOf(ConnectorRows.merged(rows, connectors.offers()), isAnswer));
   }
 
   static Message messageOf(List<StoredConnector> rows, boolean isAnswer) {
-    SiteConnectors.Builder all = SiteConnectors.newBuilder().addAllConnectors(rows).setAnswer(isAnswer);
+    SiteConnectors.Builder all =
+        SiteConnectors.newBuilder().addAllConnectors(rows).setAnswer(isAnswer);
     return new Message.Envelope(MessageBody.newBuilder().setSiteConnectors(all).build());
   }
 
@@ -113,7 +122,8 @@ public final class SiteSources implements AutoCloseable {
   private List<StoredConnector> read() {
     Path file = runtime.config().data().resolve(FILE);
     try {
-      String[] parts = Files.exists(file) ? Files.readString(file).strip().split(" ", 2) : new String[0];
+      String[] parts =
+          Files.exists(file) ? Files.readString(file).strip().split(" ", 2) : new String[0];
       if (parts.length == 0) {
         return List.of();
       } else if (parts.length == 2 && parts[0].equals(Tokens.hexDigestOf(parts[1]))) {
@@ -130,7 +140,10 @@ public final class SiteSources implements AutoCloseable {
     if (saved.equals(rows)) {
       return;
     }
-    String text = Base64.getEncoder().encodeToString(SiteConnectors.newBuilder().addAllConnectors(rows).build().toByteArray());
+    String text =
+        Base64.getEncoder()
+            .encodeToString(
+                SiteConnectors.newBuilder().addAllConnectors(rows).build().toByteArray());
     try {
       DataFormat.mark(runtime.config().data(), FILE, Tokens.hexDigestOf(text) + " " + text);
       saved = rows;

@@ -1,23 +1,24 @@
 package dev.insitu.server.connect;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.Set;
-import java.util.function.Function;
-import dev.insitu.host.config.ConfigException;
-import dev.insitu.protocol.proto.StoredConnector;
 import dev.insitu.alertlog.AlertLogStateMachine;
-import dev.insitu.protocol.cluster.Topology;
-import java.util.concurrent.Executor;
-import java.util.OptionalLong;
+import dev.insitu.alertlog.change.ConnectorRows;
+import dev.insitu.host.config.ConfigException;
+import dev.insitu.host.config.ConnectorSettings;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.proto.SiteConnectors;
+import dev.insitu.protocol.proto.StoredConnector;
+import dev.insitu.server.runtime.NodeRuntime;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
-import dev.insitu.alertlog.change.ConnectorRows;
-import dev.insitu.host.config.ConnectorSettings;
-import java.util.HashMap;
-import dev.insitu.server.runtime.NodeRuntime;
+
 /**
  * A gateway's side of {@link SiteSources}. It tells each of its sites' members of that site's
  * connectors until the member has them, and logs what a member has that the log lacks. One thread
@@ -42,7 +43,11 @@ final class SourceSender {
   private long changes = -1;
   private long dueMs;
 
-  SourceSender(NodeRuntime runtime, AlertLogStateMachine state, Function<List<StoredConnector>, CompletableFuture<?>> log, Executor thread) {
+  SourceSender(
+      NodeRuntime runtime,
+      AlertLogStateMachine state,
+      Function<List<StoredConnector>, CompletableFuture<?>> log,
+      Executor thread) {
     this.runtime = runtime;
     this.state = state;
     this.log = log;
@@ -61,8 +66,12 @@ final class SourceSender {
     for (Topology.Group site : runtime.topology().sites()) {
       Told due = new Told(bySite.getOrDefault(site.name(), List.of()), state.lossFoundMs());
       site.members().stream()
-          .filter(member -> peers.contains(member) && !confirmed.getOrDefault(member, Told.NOTHING).equals(due))
-          .forEach(member -> runtime.links().send(member, SiteSources.messageOf(due.rows(), false)));
+          .filter(
+              member ->
+                  peers.contains(member)
+                      && !confirmed.getOrDefault(member, Told.NOTHING).equals(due))
+          .forEach(
+              member -> runtime.links().send(member, SiteSources.messageOf(due.rows(), false)));
     }
   }
 
@@ -73,7 +82,10 @@ final class SourceSender {
     }
     String site = runtime.topology().sites().get(place).name();
     List<StoredConnector> offers =
-        theirs.getConnectorsList().stream().limit(MOST_ROWS_OF_A_SITE).filter(row -> isSound(row, site)).toList();
+        theirs.getConnectorsList().stream()
+            .limit(MOST_ROWS_OF_A_SITE)
+            .filter(row -> isSound(row, site))
+            .toList();
     var unused =
         log.apply(rowsOf(site).size() < MOST_ROWS_OF_A_SITE ? offers : List.of())
             .thenRunAsync(
@@ -96,11 +108,16 @@ final class SourceSender {
     if (!row.getSite().equals(site)
         || !ConnectorSettings.isName(row.getName())
         || row.getSerializedSize() > 2 * ConnectorSettings.MOST_BYTES
-        || row.getChangedMs() > (row.getFromFile() ? runtime.nowMs() + Time.CLOCKS_DIFFER_MS : state.lossFoundMs().orElse(Time.MIN_TIME))) {
+        || row.getChangedMs()
+            > (row.getFromFile()
+                ? runtime.nowMs() + Time.CLOCKS_DIFFER_MS
+                : state.lossFoundMs().orElse(Time.MIN_TIME))) {
       return false;
     }
     try {
-      return ConnectorRows.isLive(row) ? describes(NodeConnectors.settingsOf(row), row) : !row.getFromFile();
+      return ConnectorRows.isLive(row)
+          ? describes(NodeConnectors.settingsOf(row), row)
+          : !row.getFromFile();
     } catch (ConfigException unreadable) {
       return false;
     }

@@ -1,6 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.server.connect.ConnectorService;
 import dev.insitu.alertlog.catalog.RuleSet;
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.dispatch.Progress;
@@ -9,6 +8,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.rules.Shadow;
 import dev.insitu.server.alertlog.AlertLogService;
+import dev.insitu.server.connect.ConnectorService;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
 import java.time.Instant;

@@ -2,7 +2,6 @@ package dev.insitu.server.coordinator;
 
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.routes.Api;
-import dev.insitu.connectors.Connector;
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.liveness.LivenessTracker;

@@ -1,6 +1,5 @@
 package dev.insitu.server.coordinator;
 
-import dev.insitu.server.connect.ConnectorService;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -35,13 +34,8 @@ import dev.insitu.api.routes.KeySpelling;
 import dev.insitu.api.routes.ListsApi;
 import dev.insitu.api.routes.Seen;
 import dev.insitu.api.routes.TokensApi;
-import dev.insitu.connectors.Connector;
-import dev.insitu.connectors.KafkaSink;
-import dev.insitu.connectors.Webhook;
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.host.config.Caller;
-import dev.insitu.host.config.Connections;
-import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
@@ -64,12 +58,12 @@ import dev.insitu.server.audit.AuditService;
 import dev.insitu.server.backup.BackupService;
 import dev.insitu.server.cases.CaseService;
 import dev.insitu.server.change.ChangeService;
+import dev.insitu.server.connect.ConnectorService;
 import dev.insitu.server.identity.TokenService;
 import dev.insitu.server.list.ListService;
 import dev.insitu.server.runtime.NodeRuntime;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -127,7 +121,8 @@ final class CoordinatorService implements CoordinatorApi {
     audit = new AuditService(runtime, logService.state());
     ChangeService changes = new ChangeService(runtime, logService.state(), audit);
     tokens = new TokenService(runtime, logService.state(), changes);
-    connectors = new ConnectorService(runtime, logService.state(), changes, this, logService::progressOf);
+    connectors =
+        new ConnectorService(runtime, logService.state(), changes, this, logService::progressOf);
     ruleChanges = new RuleChanges(runtime, this::alertLog, changes);
     lists = new ListService(runtime, this::alertLog, changes);
     backups = new BackupService(runtime, logService, audit);
@@ -165,7 +160,8 @@ final class CoordinatorService implements CoordinatorApi {
       answer(from, envelope.body().getCatalogQuestion());
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasForcedVote()) {
       audit.receive(from, envelope.body().getForcedVote());
-    } else if (message instanceof Message.Envelope envelope && envelope.body().hasSiteConnectors()) {
+    } else if (message instanceof Message.Envelope envelope
+        && envelope.body().hasSiteConnectors()) {
       connectors.receive(from, envelope.body().getSiteConnectors());
     } else {
       return false;

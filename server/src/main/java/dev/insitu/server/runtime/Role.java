@@ -1,12 +1,10 @@
 package dev.insitu.server.runtime;
 
 import dev.insitu.api.http.HttpServer;
-import dev.insitu.connectors.Connector;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.replication.ReplicatedLog;
 import java.io.IOException;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 

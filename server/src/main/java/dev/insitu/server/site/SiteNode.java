@@ -1,16 +1,13 @@
 package dev.insitu.server.site;
 
-import dev.insitu.server.connect.SiteSources;
 import dev.insitu.api.console.SiteStatsReporter;
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Api;
 import dev.insitu.api.routes.Seen;
 import dev.insitu.api.routes.SiteApi;
-import dev.insitu.connectors.Connector;
 import dev.insitu.connectors.KafkaSource;
 import dev.insitu.host.config.Caller;
-import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.clock.ClusterClock;
@@ -28,6 +25,7 @@ import dev.insitu.rules.TableSchema;
 import dev.insitu.server.alertlog.KeptNote;
 import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.audit.ForcedVotes;
+import dev.insitu.server.connect.SiteSources;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
@@ -47,7 +45,6 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -179,7 +176,13 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         new SiteSources(
             runtime,
             this::level,
-            (kafka, source) -> new KafkaSource(kafka, source, this, () -> runtime.askUpToDate(site::bookmarks), catalogQuestions));
+            (kafka, source) ->
+                new KafkaSource(
+                    kafka,
+                    source,
+                    this,
+                    () -> runtime.askUpToDate(site::bookmarks),
+                    catalogQuestions));
     forcedVotes = new ForcedVotes(runtime);
     senders = new SenderWitnesses(runtime, site);
     backtests =
@@ -347,7 +350,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       lookUp(from, envelope.body().getEventQuestions());
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasCatalogAnswer()) {
       catalogQuestions.receive(from, envelope.body().getCatalogAnswer());
-    } else if (message instanceof Message.Envelope envelope && envelope.body().hasSiteConnectors()) {
+    } else if (message instanceof Message.Envelope envelope
+        && envelope.body().hasSiteConnectors()) {
       sources.receive(from, envelope.body().getSiteConnectors());
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasForcedVote()) {
       witnessThread.execute(() -> forcedVotes.confirm(from, envelope.body().getForcedVote()));
