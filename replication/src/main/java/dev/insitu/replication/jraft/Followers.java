@@ -40,6 +40,7 @@ final class Followers {
     /** The latest commit that it has been told of in that term, and can carry out. */
     private long toldIndex;
 
+    private volatile long advancedMs;
     private volatile long quickestMs = LogSettings.ELECTION_TIMEOUT_MS;
 
     // The last request that it has accepted in that term: where it ended, and when it left.
@@ -100,6 +101,7 @@ final class Followers {
     synchronized void onAnswer(
         AppendEntriesRequest request, long leftMs, AppendEntriesResponse answer) {
       if (answer.getSuccess() && request.getTerm() == term) {
+        advancedMs = endOf(request) > acceptedIndex ? clock.nowMs() : advancedMs;
         acceptedIndex = Math.max(acceptedIndex, endOf(request));
         acceptedMs = Math.max(acceptedMs, leftMs);
         // It creeps up, since a route may change.
@@ -114,6 +116,11 @@ final class Followers {
     /** The least that its recent answers have taken. */
     long quickestMs() {
       return quickestMs;
+    }
+
+    /** When it last accepted a further entry. */
+    long advancedMs() {
+      return advancedMs;
     }
 
     boolean isAsNearAs(Follower other) {
@@ -183,7 +190,7 @@ final class Followers {
       for (int i = 0; i < 2; i++) {
         sparable.put(
             names.get(i),
-            new SparedVoter(named(names.get(i)), named(names.get(1 - i)), peers, committed));
+            new SparedVoter(named(names.get(i)), named(names.get(1 - i)), peers, clock, committed));
       }
     }
   }

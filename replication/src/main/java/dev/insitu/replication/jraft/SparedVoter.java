@@ -24,34 +24,43 @@ final class SparedVoter {
   /** A commit may take so much longer than the other follower's quickest answer. */
   private static final long SLACK_MS = 100;
 
+  /**
+   * Or so much, while that follower keeps accepting entries. It is then only working off a burst,
+   * which a second copy would make longer.
+   */
+  private static final long BUSY_SLACK_MS = 300;
+
   private record Held(
-      AppendEntriesRequest request, long dueMs, Consumer<AppendEntriesRequest> send) {
+      AppendEntriesRequest request, long sinceMs, Consumer<AppendEntriesRequest> send) {
     long end() {
       return Followers.endOf(request);
     }
   }
 
-  /** An append that went whole, and by when the other follower should have had it. */
-  private record Trial(long term, long end, long dueMs) {}
+  /** An append that went whole, and when. */
+  private record Trial(long term, long end, long sinceMs) {}
 
   private final Followers.Follower own;
   private final Followers.Follower other;
   private final Peers peers;
   private final Supplier<LogPosition> committed;
-  private final Uptime clock = new Uptime();
+  private final Uptime clock;
   private final Deque<Held> held = new ArrayDeque<>();
   private Trial trial = new Trial(0, 0, 0);
   private boolean isOtherInTime;
+  private boolean hasTimer;
   private volatile boolean isSpared;
 
   SparedVoter(
       Followers.Follower own,
       Followers.Follower other,
       Peers peers,
+      Uptime clock,
       Supplier<LogPosition> committed) {
     this.own = own;
     this.other = other;
     this.peers = peers;
+    this.clock = clock;
     this.committed = committed;
   }
 
@@ -63,12 +72,8 @@ final class SparedVoter {
   void pass(AppendEntriesRequest request, Consumer<AppendEntriesRequest> send) {
     peers.execute(
         () -> {
-          long patienceMs = other.quickestMs() + SLACK_MS;
-          held.add(new Held(request, clock.nowMs() + patienceMs, send));
+          held.add(new Held(request, clock.nowMs(), send));
           sendDue();
-          if (!held.isEmpty()) {
-            peers.schedule(this::sendDue, patienceMs + 1);
-          }
         });
   }
 
@@ -82,7 +87,7 @@ final class SparedVoter {
   private void sendDue() {
     long nowMs = clock.nowMs();
     if (trial.end() > 0 && isSafe(trial.term(), trial.end())) {
-      isOtherInTime = nowMs <= trial.dueMs();
+      isOtherInTime = nowMs <= trial.sinceMs() + other.quickestMs() + SLACK_MS;
       trial = new Trial(0, 0, 0);
     }
     while (!held.isEmpty()) {
@@ -93,6 +98,7 @@ final class SparedVoter {
         if (isSafe(request.getTerm(), next.end())) {
           request = abridged(request, entries);
         } else if (mayWait(next, nowMs)) {
+          lookAgainIn(dueMs(next) - nowMs);
           return;
         }
       }
@@ -102,11 +108,29 @@ final class SparedVoter {
 
   private boolean mayWait(Held next, long nowMs) {
     long term = next.request().getTerm();
-    isOtherInTime &= nowMs < next.dueMs() && other.hasAccepted(term, 1) && other.isAsNearAs(own);
+    isOtherInTime &= nowMs < dueMs(next) && other.hasAccepted(term, 1) && other.isAsNearAs(own);
     if (!isOtherInTime && trial.term() != term) {
-      trial = new Trial(term, next.end(), next.dueMs());
+      trial = new Trial(term, next.end(), next.sinceMs());
     }
     return isOtherInTime;
+  }
+
+  private long dueMs(Held next) {
+    long earliestMs = next.sinceMs() + other.quickestMs();
+    return Math.min(Math.max(earliestMs, other.advancedMs()) + SLACK_MS, earliestMs + BUSY_SLACK_MS);
+  }
+
+  /** Later appends are due later, so one timer will do. */
+  private void lookAgainIn(long delayMs) {
+    if (!hasTimer) {
+      hasTimer = true;
+      peers.schedule(
+          () -> {
+            hasTimer = false;
+            sendDue();
+          },
+          delayMs);
+    }
   }
 
   /** Whether the other two voters have the entries that this term's leader has up to an index. */
