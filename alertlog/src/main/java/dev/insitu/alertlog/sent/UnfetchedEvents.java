@@ -37,7 +37,7 @@ public final class UnfetchedEvents {
   }
 
   void onLoaded() {
-    hasAny = !sites().isEmpty();
+    hasAny = !findSites().isEmpty();
     isUnknown = false;
   }
 
@@ -47,6 +47,10 @@ public final class UnfetchedEvents {
 
   /** The sites of which any are missing. */
   public List<String> sites() {
+    return hasAny ? findSites() : List.of();
+  }
+
+  private List<String> findSites() {
     return bySite.values().stream()
         .filter(it -> it.getMissingCount() > 0)
         .map(AbridgeableSite::getSite)

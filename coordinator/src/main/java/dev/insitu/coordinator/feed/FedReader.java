@@ -21,8 +21,11 @@ import org.jspecify.annotations.Nullable;
  * has their blocks. If it can't, their reports are lost, and are sent in full when it asks again.
  */
 final class FedReader {
-  /** The sender's log had the blocks, so this one is rarely more than a moment behind. */
-  private static final long LONGEST_WAIT_MS = Timeouts.ROUND_TRIP_MS;
+  /** The sender's log had the blocks, so one that takes none for so long is stuck. */
+  private static final long STUCK_MS = Timeouts.ROUND_TRIP_MS;
+
+  /** One that only works off a burst is waited for, as asking again would take longer. */
+  private static final long LONGEST_WAIT_MS = Timeouts.ALERT_DEADLINE_MS / 2;
 
   private record Waiting(Fed fed, long sinceMs) {}
 
@@ -31,6 +34,10 @@ final class FedReader {
   private final int beatMs;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private PushNames names;
+
+  // The log's position, and since when it has had that.
+  private long position;
+  private long movedMs;
 
   FedReader(SentLog log, RecentBlocks blocks, int beatMs) {
     this.log = log;
@@ -45,6 +52,10 @@ final class FedReader {
 
   void poll(
       SiteIds sites, IntFunction<@Nullable Lane> lanes, StandbyFeed.Outlet outlet, long nowMs) {
+    if (position != blocks.position()) {
+      position = blocks.position();
+      movedMs = nowMs;
+    }
     while (!waiting.isEmpty() && isDue(waiting.element(), nowMs)) {
       read(waiting.remove().fed(), sites, lanes, outlet);
     }
@@ -52,6 +63,7 @@ final class FedReader {
 
   private boolean isDue(Waiting next, long nowMs) {
     return next.fed().until() <= blocks.position()
+        || Math.abs(nowMs - Math.max(next.sinceMs(), movedMs)) >= STUCK_MS
         || Math.abs(nowMs - next.sinceMs()) >= LONGEST_WAIT_MS
         || !next.fed().namesPushes();
   }

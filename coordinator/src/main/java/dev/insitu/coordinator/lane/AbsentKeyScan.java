@@ -44,7 +44,7 @@ public final class AbsentKeyScan {
   /** The absent sites of which this coordinator has yet to fetch events. */
   private final List<SiteId> awaited = new ArrayList<>(0);
 
-  /** The sites that have been among those. */
+  /** Those whose events have come since, until they are scanned. */
   private final Set<String> fetched = new HashSet<>(0);
 
   /** Each lists the rows of one chunk, or opens the keys of one row. */
@@ -75,29 +75,38 @@ public final class AbsentKeyScan {
     steps.clear();
     awaited.clear();
     for (SiteId site : absent) {
-      if (!tryToList(site)) {
+      if (lacksEvents(site)) {
         awaited.add(site);
-        fetched.add(site.name());
       }
+      addSteps(site);
     }
   }
 
-  private boolean tryToList(SiteId site) {
-    if (!log.unfetched.rangesOf(site.name()).isEmpty()) {
-      log.leftOut.note(site.name());
-      return false;
-    }
+  private boolean lacksEvents(SiteId site) {
+    return !log.unfetched.rangesOf(site.name()).isEmpty();
+  }
+
+  private void addSteps(SiteId site) {
     for (LaneState lane : lanes) {
       if (lane.lane().covers(site.name())) {
         log.periodsFrom(lane.context().horizonMs() - lane.lane().withinMs())
             .forEach(period -> steps.add(() -> list(lane, new SentLog.Shelf(period, site.name()))));
       }
     }
-    return true;
   }
 
+  /** Events that nobody has any longer keep it from that only while live windows reach them. */
   public boolean isDone() {
-    return steps.isEmpty() && awaited.isEmpty();
+    return steps.isEmpty() && awaited.stream().allMatch(this::lacksOnlyOldEvents);
+  }
+
+  private boolean lacksOnlyOldEvents(SiteId site) {
+    return lacksEvents(site)
+        && lanes.stream()
+            .noneMatch(
+                lane ->
+                    log.unfetched.reach(
+                        site.name(), lane.context().nowMs() - lane.lane().withinMs()));
   }
 
   /**
@@ -105,7 +114,16 @@ public final class AbsentKeyScan {
    */
   public boolean advance(KeyCoverage coverage, MemoryBudget memory) {
     double fitting = SHARE_FOR_LOOKUPS * memory.bytes() / Shards.COUNT / HeapUse.OPEN_KEY_BYTES;
-    awaited.removeIf(this::tryToList);
+    for (SiteId site : List.copyOf(awaited)) {
+      if (!lacksEvents(site)) {
+        awaited.remove(site);
+        fetched.add(site.name());
+        addSteps(site);
+      }
+    }
+    if (steps.isEmpty()) {
+      fetched.clear();
+    }
     if (steps.isEmpty() || coverage.lookupsUnderWay() >= Math.max(LEAST_LOOKUPS, fitting)) {
       return false;
     }

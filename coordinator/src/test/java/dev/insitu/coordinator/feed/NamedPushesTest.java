@@ -144,6 +144,20 @@ class NamedPushesTest implements Network {
   }
 
   @Test
+  void itWaitsLongerForALogThatWorksOffABurst() {
+    List<Push> pushes = pushes(400);
+    publish(pushes);
+    IntStream.range(0, 5).forEach(i -> log(pushes.subList(80 * i, 80 * i + 80), activeLog));
+    for (int i = 0; i < 5; i++) {
+      pass(120);
+      log(pushes.subList(80 * i, 80 * i + 80), standbyLog);
+    }
+    pass(20);
+
+    assertThat(fedStatements()).isEqualTo(pushes);
+  }
+
+  @Test
   void aStandbyWhoseLogIsStuckGetsTheEventsWhenItAsksAgain() {
     List<Push> pushes = pushes(400);
     publish(pushes);

@@ -117,7 +117,8 @@ final class SparedVoter {
 
   private long dueMs(Held next) {
     long earliestMs = next.sinceMs() + other.quickestMs();
-    return Math.min(Math.max(earliestMs, other.advancedMs()) + SLACK_MS, earliestMs + BUSY_SLACK_MS);
+    return Math.min(
+        Math.max(earliestMs, other.advancedMs()) + SLACK_MS, earliestMs + BUSY_SLACK_MS);
   }
 
   /** Later appends are due later, so one timer will do. */
