@@ -332,7 +332,7 @@ final class ListChanges {
           isArchived(stream, own)
               ? widened(stream, own)
               : answered(stream, shown.seq(), padding.padded(stream.name(), declared(stream, own)));
-      for (int i = 0; i < own.values().size(); i++) {
+      for (int i = 0; i < Math.min(own.values().size(), stream.columns().size()); i++) {
         ListTest test = stream.columns().get(i).test();
         if (test != null
             && test.table() != null
