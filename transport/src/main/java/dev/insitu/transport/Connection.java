@@ -115,16 +115,15 @@ final class Connection extends ChannelInboundHandlerAdapter {
   }
 
   /** Sends messages from the peer's outbox. Small ones share a flush. */
-  void write(List<Message> messages) {
+  void write(List<Outbox.Sized> messages) {
     // Two datagrams cost less than a segment and its acknowledgement.
-    boolean routine = messages.size() <= 2 && messages.stream().allMatch(Datagrams::isRoutine);
-    messages.forEach(message -> write(message, routine));
+    boolean routine = messages.size() <= 2 && messages.stream().allMatch(it -> Datagrams.isRoutine(it.message()));
+    messages.forEach(it -> write(it.message(), it.bytes(), routine));
     codec.afterSending(transport()::flush);
   }
 
-  private void write(Message message, boolean routine) {
+  private void write(Message message, int bytes, boolean routine) {
     Peer peer = identified();
-    int bytes = Outbox.guessBytes(message);
     if (LinkEncoder.formatFor(message) > version) {
       leaveOut(peer, bytes);
       return;
@@ -181,10 +180,10 @@ final class Connection extends ChannelInboundHandlerAdapter {
     peer.onRead(inbox);
     incoming.decode(
         () -> payload.length > LARGE_CODED_BYTES || !peer.share.hasTimeOnLoop(System.nanoTime()),
-        () -> decodeAndCharge(payload),
-        message -> {
-          transport().onRead(message);
-          inbox.deliver(from, message, payload.length);
+        () -> Outbox.Sized.of(decodeAndCharge(payload)),
+        read -> {
+          transport().onRead(read.message());
+          inbox.deliver(from, read.message(), Math.max(read.bytes(), payload.length));
           inbox.adjust(-payload.length);
         });
     if (peer.distant) {
@@ -269,6 +268,9 @@ final class Connection extends ChannelInboundHandlerAdapter {
     }
     peer = named;
     peer.onIdentified(this);
+    if (peer.amongCoordinators) {
+      inbox.widen();
+    }
     channel.pipeline().get(ByteMeter.class).chargeTo(peer.counters);
     if (peer.distant) {
       Sockets.narrow(channel, peer.amongCoordinators);

@@ -15,6 +15,9 @@ import java.util.function.Supplier;
 public final class Inbox {
   public static final int LIMIT_BYTES = 32 * 1024;
 
+  /** In a team of three, a teammate brings an owner as much as a ninth of all sites together. */
+  private static final int SITES_PER_LIMIT = 8;
+
   private final Supplier<Topology> topology;
   private final Executor executor;
   private final BiConsumer<String, Message> receiver;
@@ -23,6 +26,8 @@ public final class Inbox {
   private final Channel channel;
 
   private final AtomicInteger waitingBytes = new AtomicInteger();
+
+  private volatile int limitBytes = LIMIT_BYTES;
 
   /** Only the event loop uses it. */
   private boolean paused;
@@ -40,16 +45,23 @@ public final class Inbox {
     this.channel = channel;
   }
 
-  void deliver(String from, Message message, int codedBytes) {
+  /**
+   * Call it before the first message of a link between coordinators. Connections share the receiver
+   * by their limits, and this one speaks for many sites.
+   */
+  void widen() {
+    limitBytes = LIMIT_BYTES * Math.max(1, topology.get().sites().size() / SITES_PER_LIMIT);
+  }
+
+  void deliver(String from, Message message, int bytes) {
     if (message instanceof Message.Relay relay && !maySpeakFor(from, relay.from())) {
       throw new SecurityException("it claims to speak for " + relay.from());
     }
     if (interceptor.test(from, message)) {
       return;
     }
-    int bytes = Math.max(Outbox.guessBytes(message), codedBytes);
     int waiting = waitingBytes.addAndGet(bytes);
-    if (waiting >= LIMIT_BYTES) {
+    if (waiting >= limitBytes) {
       throttle();
     }
     Message carried = message instanceof Message.Relay relay ? relay.message() : message;
@@ -64,7 +76,7 @@ public final class Inbox {
 
   private void receive(String from, Message message, int bytes) {
     int before = waitingBytes.getAndAdd(-bytes);
-    if (before >= LIMIT_BYTES && before - bytes < LIMIT_BYTES && channel.isActive()) {
+    if (before >= limitBytes && before - bytes < limitBytes && channel.isActive()) {
       channel.eventLoop().execute(this::throttle);
     }
     receiver.accept(from, message);
@@ -86,11 +98,11 @@ public final class Inbox {
   void pause(long nanos) {
     if (nanos > 0 && !paused) {
       paused = true;
-      adjust(LIMIT_BYTES);
+      adjust(limitBytes);
       Runnable resume =
           () -> {
             paused = false;
-            adjust(-LIMIT_BYTES);
+            adjust(-limitBytes);
           };
       Timers.schedule(channel.eventLoop(), resume, nanos, TimeUnit.NANOSECONDS);
     }
@@ -105,6 +117,6 @@ public final class Inbox {
   }
 
   private void throttle() {
-    channel.config().setAutoRead(waitingBytes.get() < LIMIT_BYTES);
+    channel.config().setAutoRead(waitingBytes.get() < limitBytes);
   }
 }

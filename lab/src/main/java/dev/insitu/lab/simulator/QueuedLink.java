@@ -83,7 +83,7 @@ final class QueuedLink {
         sender = new TcpSender(network, socket, from, to, outbox, line);
       }
       while (outbox.hasMessages()) {
-        outbox.take().forEach(sender::write);
+        outbox.take().forEach(next -> sender.write(next.message()));
       }
     }
   }
