@@ -165,7 +165,9 @@ public final class Site {
 
   /** What saving this batch would cost. A client's batch is saved only if that is admitted. */
   public LoadEstimate estimate(Batch batch, int encodedBytes) {
-    return state == null ? LoadEstimate.NOTHING : loads.estimate(state, batch, encodedBytes);
+    return state == null
+        ? LoadEstimate.NOTHING
+        : loads.estimate(state, batch, encodedBytes, admission.countsClaims());
   }
 
   public AdmissionControl admission() {

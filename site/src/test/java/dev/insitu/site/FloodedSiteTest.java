@@ -12,6 +12,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Script;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.store.HeapPages;
@@ -97,6 +98,30 @@ class FloodedSiteTest {
     harness.offer(lane.with(members));
 
     assertThat(readsOf(() -> callHarmlessly(2))).isLessThan(usualReads + PER_BEAT);
+  }
+
+  @Test
+  void newKeysCountAsLoadOnlyWhileTheCoordinatorsStayBehind() {
+    String rule =
+        "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(DISTINCT site) >= 2;";
+    harness.offer(LaneSpec.of(1, Plan.ADAPTIVE, List.of(Script.parseRule(rule, SCRIPT.streams()))));
+    harness.pass(2_000);
+    List<Event> calls =
+        IntStream.range(0, 800).mapToObj(i -> SiteTest.call(harness.nowMs, "k" + i, 1e-9)).toList();
+    Batch batch = new Batch(SCRIPT.streams().get(0), null, 0, calls);
+    harness.tell(new Message.Backpressure(500));
+    assertThat(harness.site.estimate(batch, 800).load().pushes()).isZero();
+
+    passBeats(2);
+    harness.tell(new Message.Backpressure(250));
+    assertThat(harness.site.estimate(batch, 800).load().pushes()).isEqualTo(100);
+
+    passBeats(20);
+    assertThat(harness.site.estimate(batch, 800).load().pushes()).isZero();
+  }
+
+  private void passBeats(int beats) {
+    IntStream.range(0, beats).forEach(beat -> harness.pass(500));
   }
 
   private void callHarmlessly(int beats) {

@@ -117,7 +117,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
   /** Sends messages from the peer's outbox. Small ones share a flush. */
   void write(List<Outbox.Sized> messages) {
     // Two datagrams cost less than a segment and its acknowledgement.
-    boolean routine = messages.size() <= 2 && messages.stream().allMatch(it -> Datagrams.isRoutine(it.message()));
+    boolean routine =
+        messages.size() <= 2 && messages.stream().allMatch(it -> Datagrams.isRoutine(it.message()));
     messages.forEach(it -> write(it.message(), it.bytes(), routine));
     codec.afterSending(transport()::flush);
   }

@@ -37,6 +37,7 @@ import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -305,6 +306,32 @@ class LinksTest {
           return !coordinator.links().isCongested("s0a");
         });
     assertThat(site.received()).isNotEmpty();
+  }
+
+  /** With a site's limit, it would get one turn of the receiver for each that any site gets. */
+  @Test
+  void aTeammateMayHaveAsMuchWaitingAsTheSitesThatItSpeaksFor() throws Exception {
+    nodes.topology =
+        new Topology(
+            IntStream.range(0, 160)
+                .mapToObj(site -> new Topology.Group("s" + site, List.of("s" + site + "a")))
+                .toList(),
+            List.of(new Topology.Group("west", List.of("c0", "c1"))),
+            Topology.DEFAULT_BEAT_MS);
+    Queue<Runnable> stalled = new ConcurrentLinkedQueue<>();
+    nodes.open("c1", nodes.certificateOf("c1"), stalled::add);
+    End gateway = nodes.open("c0");
+    List<Statement> claims =
+        IntStream.range(0, 1_000)
+            .<Statement>mapToObj(
+                key -> new Statement.Claim(0, "+" + key, Statement.ALL_RULES, 0, 1))
+            .toList();
+    Message share = new Message.Reports(1, false, 0, 1, 0, 0, 1, false, claims);
+    for (int site = 0; site < 30; site++) {
+      gateway.links().send("c1", new Message.Relay("s" + site + "a", "c1", share));
+    }
+
+    await(() -> stalled.size() == 30);
   }
 
   @Test
