@@ -70,6 +70,12 @@ public record Numeral(int shape, long number) {
     return (code >> 1) - TENS[shape >> 1];
   }
 
+  /** How many bits the greatest number of this shape has. */
+  public static int bitsOf(int shape) {
+    WireException.require(shape >= MIN_SHAPE && shape <= MAX_SHAPE, "unknown shape of number");
+    return Long.SIZE - Long.numberOfLeadingZeros(TENS[shape >> 1] - 1);
+  }
+
   private static int digits(long number) {
     // 1233 / 4096 is just under the logarithm of 2.
     int fewest = (Long.SIZE - Long.numberOfLeadingZeros(number | 1)) * 1233 >> 12;
