@@ -31,7 +31,8 @@ public interface Filter {
 
   /**
    * Better forms of those that round a sum's fractions up to whole numbers, by their positions.
-   * They can't take those places, since a running rule keeps its scale.
+   * They can't take those places, since a running rule keeps its scale. One whose rough form would
+   * say nothing has a position after all of {@link #of}.
    */
   static SortedMap<Integer, Filter> finer(Rule rule) {
     return Filters.finer(rule);

@@ -148,8 +148,15 @@ public record Rule(
    * @param envelope holds in every world in which the body does, and no further event can undo it.
    *     It gives the filters.
    * @param settleMs how long a window waits for late events; empty without SETTLE
+   * @param fuller the envelope with the sums of fractions that say next to nothing in whole units.
+   *     It gives only {@linkplain Filter#finer finer} filters.
    */
-  public record Judged(Body envelope, Exact exact, OptionalLong settleMs) implements Body {}
+  public record Judged(Body envelope, Exact exact, OptionalLong settleMs, Body fuller)
+      implements Body {
+    public Judged(Body envelope, Exact exact, OptionalLong settleMs) {
+      this(envelope, exact, settleMs, envelope);
+    }
+  }
 
   /** An aggregate that must reach {@code atLeast}. COUNT ignores {@code value}. */
   public record Demand(Aggregate aggregate, Predicate.Operand value, long atLeast) {

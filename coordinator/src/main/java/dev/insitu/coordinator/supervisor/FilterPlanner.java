@@ -46,6 +46,9 @@ public final class FilterPlanner {
   /** A filter under which the mean event weighs more than this rules out little by the way. */
   private static final double COMMON = 1.0 / 32;
 
+  /** Under a filter whose events can weigh more than this, a busy key soon looks like a hit. */
+  private static final double POOR = 1.0 / 64;
+
   /** About the share of a key's events that are its first at some site. Only those add a site. */
   private static final double MOVES = 1.0 / 64;
 
@@ -143,13 +146,22 @@ public final class FilterPlanner {
     int lane = context.lane().id();
     Map<SiteId, Statement.Survey> bySite =
         surveys.getOrDefault(new RuleId(lane, rule.id()), Map.of());
-    if (2 * bySite.size() <= context.covered().size()
-        || nowMs - rule.fromMs() < LEAST_LIFE_MS && isSuccessor(rule)) {
+    if (nowMs - rule.fromMs() < LEAST_LIFE_MS && isSuccessor(rule)) {
       return;
     }
     // The notice is too short for sites to go through the events of days, and the rule would lag.
     if (context.lane().isLong()
         && nowMs - Math.max(rule.fromMs(), alertLog.catalog().beganMs()) > Time.LATEST_MS) {
+      return;
+    }
+    if (isToTryFiner(rule)) {
+      List<Filter> usual = rule.candidates();
+      FilterChoice finer =
+          FilterChoice.among(usual.size(), usual.size(), it -> usual.get(it).heaviest() > POOR);
+      proposer.propose(
+          new Command.Refilter(lane, rule.id(), finer.number(), Map.of(), nowMs + NOTICE_MS));
+      return;
+    } else if (2 * bySite.size() <= context.covered().size()) {
       return;
     }
     double[] weights = new double[rule.candidates().size()];
@@ -175,6 +187,14 @@ public final class FilterPlanner {
       proposer.propose(
           new Command.Refilter(lane, rule.id(), best.number(), ranges, nowMs + NOTICE_MS));
     }
+  }
+
+  /** Sites survey a finer filter only once it has been in use. It gets a try if the other is poor. */
+  private boolean isToTryFiner(LaneRule rule) {
+    return alertLog.catalog().extras().getFinerSums()
+        && rule.hasUntriedFinerFilter()
+        && rule.heaviest() > POOR
+        && !isSuccessor(rule);
   }
 
   /** What the rule is to weigh by, given the mean event's weight under each of its candidates. */

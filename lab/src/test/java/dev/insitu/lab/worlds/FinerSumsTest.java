@@ -39,10 +39,7 @@ class FinerSumsTest {
             .toList();
     Assume.that(Judge.of(rule).probability(window, ample()) == 1);
 
-    // Beside a count, several sums with a bound of under 1 give no filter of their own.
-    if (!rule.text().contains(" AND ")) {
-      assertThat(Filter.finer(rule)).as(rule.text()).isNotEmpty();
-    }
+    assertThat(Filter.finer(rule)).as(rule.text()).isNotEmpty();
     for (Filter filter : Filter.finer(rule).values()) {
       int known = random.nextInt(window.size());
       List<Event> unseen = window.subList(known, window.size());
@@ -81,6 +78,33 @@ class FinerSumsTest {
         .isInstanceOfSatisfying(
             Command.Alert.class, alert -> assertThat(alert.endMs()).isEqualTo(15_000));
     assertThat(Usage.sum(outcome.minutes()).records).isLessThan(100);
+  }
+
+  @Example
+  void theyAlsoStayBesideACountThatEveryPhoneReaches() {
+    List<Event> calls = new ArrayList<>();
+    for (int turn = 0; turn < 2_000; turn++) {
+      calls.add(call(30 * turn, "+" + turn % 21, 1, 10_000));
+    }
+    calls.add(call(60_000, "+1", 60, 100));
+    Script script =
+        script("SUM(charge / credit) + SUM(charge / (credit + 1)) > 0.5 AND COUNT(*) >= 2");
+    List<Command.Published> records = new ArrayList<>();
+
+    Replay.Outcome outcome =
+        new Replay(
+                script,
+                script.streams().get(0),
+                SITES,
+                Replay.Settings.of(Plan.ADAPTIVE),
+                records::add)
+            .play(calls.iterator());
+
+    assertThat(records)
+        .singleElement()
+        .isInstanceOfSatisfying(
+            Command.Alert.class, alert -> assertThat(alert.endMs()).isEqualTo(600_000));
+    assertThat(Usage.sum(outcome.minutes().subList(4, 10)).records).isLessThan(100);
   }
 
   @Example

@@ -38,11 +38,11 @@ public record FilterChoice(int inUse, int leftOut) {
   /** What a version starts with if the catalog allows {@linkplain Filter#finer finer} filters. */
   public static FilterChoice finest(Rule rule) {
     Set<Integer> rough = Filter.finer(rule).keySet();
-    if (rough.isEmpty()) {
-      return first(rule, FeatureLevel.V15);
-    }
     int usual = Filter.of(rule).size();
-    return among(usual, usual, rough::contains);
+    // One that has no rough form is chosen later, since logs must replay to what the sites have.
+    return rough.stream().anyMatch(position -> position < usual)
+        ? among(usual, usual, rough::contains)
+        : first(rule, FeatureLevel.V15);
   }
 
   /** What a version starts with, before anything is known of the traffic. */

@@ -181,6 +181,11 @@ public final class LaneRule {
     return candidates;
   }
 
+  /** Whether the rule has a {@linkplain Filter#finer finer} filter that is no candidate. */
+  public boolean hasUntriedFinerFilter() {
+    return candidates.size() < compiled.allFilters.size() && rule.body() instanceof Rule.Judged;
+  }
+
   /** The position among the {@link #filters} of the one in use. */
   public int filterInUse() {
     return inUse;

@@ -40,16 +40,26 @@ public final class Filters {
 
   /** See {@link Filter#finer}. */
   public static SortedMap<Integer, Filter> finer(Rule rule) {
+    if (!(rule.body() instanceof Rule.Judged judged)) {
+      return new TreeMap<>();
+    }
+    List<List<Rule.Bound>> usual = ImpliedRules.of(rule.stream(), judged);
+    SortedMap<Integer, Filter> finer = finer(rule, usual, 0);
+    // Beside others, a further filter would change the scale of a rule that runs.
+    return finer.isEmpty() && judged.fuller() instanceof Rule.Compound fuller
+        ? finer(rule, ImpliedRules.of(rule.stream(), fuller), Math.max(1, usual.size()))
+        : finer;
+  }
+
+  private static SortedMap<Integer, Filter> finer(
+      Rule rule, List<List<Rule.Bound>> rough, int firstPosition) {
     SortedMap<Integer, Filter> finer = new TreeMap<>();
-    if (rule.body() instanceof Rule.Judged) {
-      List<List<Rule.Bound>> usual = ImpliedRules.of(rule.stream(), rule.body());
-      Evaluator evaluator = null;
-      for (int position = 0; position < usual.size(); position++) {
-        Optional<List<Rule.Bound>> bounds = ImpliedRules.finer(usual.get(position));
-        if (bounds.isPresent()) {
-          evaluator = evaluator != null ? evaluator : Evaluator.of(rule);
-          finer.put(position, new ImpliedFilter(rule, evaluator, bounds.get()));
-        }
+    Evaluator evaluator = null;
+    for (int i = 0; i < rough.size(); i++) {
+      Optional<List<Rule.Bound>> bounds = ImpliedRules.finer(rough.get(i));
+      if (bounds.isPresent()) {
+        evaluator = evaluator != null ? evaluator : Evaluator.of(rule);
+        finer.put(firstPosition + i, new ImpliedFilter(rule, evaluator, bounds.get()));
       }
     }
     return finer;

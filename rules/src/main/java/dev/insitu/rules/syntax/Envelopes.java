@@ -46,6 +46,9 @@ final class Envelopes {
    */
   private boolean takesWeak;
 
+  /** Whether to take that all the same, if it says more in smaller units. */
+  private boolean takesFractions;
+
   Envelopes(AggregateReader written) {
     this.written = written;
   }
@@ -61,6 +64,12 @@ final class Envelopes {
       kept.remove(kept.size() - 1);
     }
     return allOf(kept);
+  }
+
+  /** See {@link Rule.Judged#fuller}. */
+  Rule.Compound withFractions(Predicate test) {
+    takesFractions = true;
+    return allOf(needs(test, true));
   }
 
   private Rule.Compound allOf(List<Goal> goals) {
@@ -161,7 +170,11 @@ final class Envelopes {
       return bound(new Predicate.Always(), new Demand(Rule.Aggregate.SUM, share, FINE_NEED), text);
     }
     long need = needOf(sum, strictly);
-    if (need == 0 || (need == 1 && sum.terms().size() > 1 && !takesWeak)) {
+    boolean isWeak =
+        need == 1
+            && sum.terms().size() > 1
+            && !(takesFractions && Numbers.signum(sum.constant()) < 0);
+    if (need == 0 || (isWeak && !takesWeak)) {
       return List.of();
     } else if (sum.terms().size() == 1 && isCount(sum.terms().firstKey())) {
       return bound(

@@ -58,7 +58,8 @@ final class TotalsReader {
         TableSize.rows(exact.aggregations()));
     Rule.Body envelope =
         new Envelopes(reader.aggregates).of(having, test.written(), scope.stream());
-    Rule.Body body = new Rule.Judged(envelope, exact, settleMs);
+    Rule.Body fuller = new Envelopes(reader.aggregates).withFractions(test.written());
+    Rule.Body body = new Rule.Judged(envelope, exact, settleMs, fuller);
     CostLimits.checkSize(having, body);
     CostLimits.checkEvent(having, new Cost(scope.stream(), body));
     reader.aggregates.shown().forEach(totals);
