@@ -189,7 +189,9 @@ public final class FilterPlanner {
     }
   }
 
-  /** Sites survey a finer filter only once it has been in use. It gets a try if the other is poor. */
+  /**
+   * Sites survey a finer filter only once it has been in use. It gets a try if the other is poor.
+   */
   private boolean isToTryFiner(LaneRule rule) {
     return alertLog.catalog().extras().getFinerSums()
         && rule.hasUntriedFinerFilter()

@@ -15,19 +15,23 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What sites say of a few calls, where they are too many to start with allowances. */
 class ClaimSizesTest {
   /** A sure call of 1,920 s weighs 1. */
   private static final String RULE =
       """
-          CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);
+          CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN,
+            kind INT, callee TEXT);
           CREATE RULE long ON calls PARTITION BY caller WITHIN %d MINUTES
           WHERE premium HAVING SUM(duration) >= 2400 WITH PROBABILITY >= 0.8;""";
 
   private final List<Event> calls = new ArrayList<>();
   private final List<Object> sent = new ArrayList<>();
   private final List<Object> alerts = new ArrayList<>();
+  private String otherRule = "";
 
   @Test
   @Tag("slow")
@@ -78,6 +82,21 @@ class ClaimSizesTest {
 
     assertThat(sent(Request.Pull.class)).isEmpty();
     assertThat(sent(Statement.Push.class)).filteredOn(push -> push.key().equals("+1")).hasSize(4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"COUNT(*) >= 100", "COUNT(DISTINCT callee) >= 100"})
+  void norAreTheyPulledForTheClaimsOfAnotherRule(String test) {
+    otherRule =
+        "CREATE RULE many ON calls PARTITION BY caller WITHIN 10 MINUTES WHERE kind = 1 HAVING %s;"
+            .formatted(test);
+    beginStorm();
+    IntStream.range(0, 4).forEach(site -> call("+1", "s" + site, 700, 0.93));
+
+    play();
+
+    assertThat(sent(Request.Pull.class)).isEmpty();
+    assertThat(sent(Statement.Claim.class).isEmpty()).isEqualTo(!test.contains("callee"));
   }
 
   @Test
@@ -185,9 +204,16 @@ class ClaimSizesTest {
   }
 
   private void callAt(long timeMs, String phone, String site, int seconds, double premium) {
-    List<Value> values =
-        List.of(new Value.Text(phone), new Value.Int(seconds), new Value.Chance(premium));
-    calls.add(new Event(timeMs, site, values));
+    calls.add(new Event(timeMs, site, values(phone, seconds, premium)));
+  }
+
+  private static List<Value> values(String phone, int seconds, double premium) {
+    return List.of(
+        new Value.Text(phone),
+        new Value.Int(seconds),
+        new Value.Chance(premium),
+        new Value.Int(phone.isEmpty() ? 0 : 1),
+        new Value.Text("+2"));
   }
 
   private void play() {
@@ -195,10 +221,10 @@ class ClaimSizesTest {
   }
 
   private void play(int windowMinutes) {
-    Script script = Script.parse(RULE.formatted(windowMinutes));
+    Script script = Script.parse(RULE.formatted(windowMinutes) + otherRule);
     List<String> sites = IntStream.range(0, 60).mapToObj(site -> "s" + site).toList();
     // A site with no other calls would find that filtering does not pay.
-    List<Value> harmless = List.of(new Value.Text(""), new Value.Int(0), new Value.Chance(0.001));
+    List<Value> harmless = values("", 0, 0.001);
     List<Event> all = new ArrayList<>();
     IntStream.range(0, 5_000).forEach(turn -> all.add(new Event(0, "s" + turn % 5, harmless)));
     all.addAll(calls);

@@ -38,12 +38,23 @@ public final class KeyFilter {
   private static final int WIDE_CLAIM = WeightLevel.atMost(1.0 / 4);
 
   /**
+   * It holds all but a twentieth of the calls that pass a sliver of an allowance. A key that is
+   * seldom seen leaves claims at a dozen sites within days, and so many fit beside the allowances.
+   */
+  private static final int NARROW_CLAIM = WeightLevel.atMost(1.0 / 32);
+
+  /** A key with more events in a window is not seldom seen. */
+  private static final int FEW_EVENTS = 6;
+
+  /**
    * Certain events that weigh less say no more than their sum, and more of them are likely to come.
    */
   private static final double SMALL_PART = 0.13;
 
   /** Two such claims side by side call for no pull. */
   private static final double MOST_FOR_A_HABIT = 0.45;
+
+  private static final long REACH_STEP_MS = 10 * Time.GRAIN_MS;
 
   private final LaneCache cache;
   private final Lane lane;
@@ -173,6 +184,9 @@ public final class KeyFilter {
                 nowMs - Time.KEPT_MS - cache.lane().graceMs(nowMs) - rule.rule().withinMs()));
       }
       liftDeferred(rule);
+    }
+    // Only now, since a claim that a later rule has made counts for the earlier ones too.
+    for (RuleFilter rule : rules) {
       if (!fresh.isEmpty() && rule.foreseesPulls()) {
         tightenUnasked(rule, fresh);
       }
@@ -341,7 +355,9 @@ public final class KeyFilter {
     UnsentEvents.Window window = unsent.new Window(fromMs);
     for (int i = first; i < unsent.size(); i++) {
       window.moveTo(i);
-      if (!fits(rule, window, unsent.timeMs(i)) && lane.plan() == Plan.ADAPTIVE) {
+      if (!fits(rule, window, unsent.timeMs(i))
+          && lane.plan() == Plan.ADAPTIVE
+          && !isCheaperToWiden(rule, unsent.get(i))) {
         claim(rule, unsent, window, i);
       }
       while (!unsent.isRemoved(i) && !fits(rule, window, unsent.timeMs(i))) {
@@ -350,6 +366,15 @@ public final class KeyFilter {
         push(rule, unsent.get(cure));
       }
     }
+  }
+
+  /**
+   * Whether the event goes anyway, and is all that this rule would claim the key for. A few more
+   * numbers then cost less than a claim, which all rules would share.
+   */
+  private boolean isCheaperToWiden(RuleFilter rule, SavedEvent saved) {
+    return ceilingAt(rule, saved.event().time()) == WeightLevel.NONE
+        && pushes.lacksLittle(rule.rule(), saved);
   }
 
   /**
@@ -416,7 +441,12 @@ public final class KeyFilter {
     if (ceiling == limit) {
       return;
     }
-    int first = rule.firstClaim(timeMs);
+    boolean isSeldomSeen = rule.hasSliver(timeMs) && window.size() <= FEW_EVENTS;
+    int usual =
+        isSeldomSeen && window.weight() <= WeightLevel.weight(NARROW_CLAIM)
+            ? NARROW_CLAIM
+            : Lane.STANDARD_CLAIM;
+    int first = Math.min(usual, rule.firstClaim(timeMs));
     int level =
         own.claimed().at(timeMs) == WeightLevel.NONE
                 && unsent.weight(index) <= WeightLevel.weight(first)
@@ -435,8 +465,8 @@ public final class KeyFilter {
     } else if (isHabit(rule.rule(), unsent, index) && window.weight() < MOST_FOR_A_HABIT) {
       level = Math.max(level, rule.levelFor(window.weight()));
     } else if (isCalm(rule, unsent, timeMs)
-        && window.weight() <= WeightLevel.weight(Math.min(limit, Lane.STANDARD_CLAIM))) {
-      level = Lane.STANDARD_CLAIM;
+        && window.weight() <= WeightLevel.weight(Math.min(limit, usual))) {
+      level = usual;
     }
     level = Math.min(level, limit);
     int shared = Math.min(level, Lane.STANDARD_CLAIM);
@@ -444,7 +474,7 @@ public final class KeyFilter {
       boolean isOrdinary =
           hovers && unsent.weight(index) <= WeightLevel.weight(Lane.STANDARD_CLAIM);
       if (isOrdinary
-          || !rule.noteHeavyEvent()
+          || !rule.noteHeavyEvent(history.sentCount() == 0 && pushes.isEmpty())
           || window.weight() > WeightLevel.weight(WIDE_CLAIM)
           || !sharesClaim(rule, timeMs)
           || !isCalm(rule, unsent, timeMs)) {
@@ -460,7 +490,10 @@ public final class KeyFilter {
     if (terms.of(rule.id()).claimed().at(timeMs) < level) {
       // To be at a site is no violation, whether for the first time or again. Nor is it one to take
       // back what was given up unasked.
-      boolean takesBack = hovers && limit == WeightLevel.UNLIMITED && level <= Lane.STANDARD_CLAIM;
+      boolean takesBack =
+          (hovers || isSeldomSeen)
+              && limit == WeightLevel.UNLIMITED
+              && level <= Lane.STANDARD_CLAIM;
       boolean isViolation =
           !takesBack
               && (ceiling > WeightLevel.NONE || window.weight() > WeightLevel.weight(WIDE_CLAIM))
@@ -479,12 +512,14 @@ public final class KeyFilter {
 
   /**
    * Whether the key has a claim, and nothing of it was pushed in a window. A higher claim is then
-   * cheaper than a push. Beside allowances, it would soon call for a pull of all sites.
+   * cheaper than a push. Beside a large allowance, it would soon call for a pull of all sites. A
+   * sliver is kept only while such pulls are rare, and stands for the first claim.
    */
   private boolean isCalm(RuleFilter rule, UnsentEvents unsent, long timeMs) {
     return !rule.rule().isTight()
-        && rule.allowance().at(timeMs) == WeightLevel.NONE
-        && terms.of(rule.id()).claimed().at(timeMs) > WeightLevel.NONE
+        && (rule.hasSliver(timeMs)
+            || rule.allowance().at(timeMs) == WeightLevel.NONE
+                && terms.of(rule.id()).claimed().at(timeMs) > WeightLevel.NONE)
         && unsent.sentBefore(timeMs) == 0;
   }
 
@@ -506,9 +541,16 @@ public final class KeyFilter {
                 && history.newestSentMs <= unsent.timeMs(index) - rule.withinMs());
   }
 
-  /** Where one event is late, others are: reach back as far again, rather than claim for each. */
+  /**
+   * Where one event is late, others are: reach back as far again, rather than claim for each. That
+   * is rounded up, so that most claims reach back alike, and a link need not tell how far.
+   */
   static long claimedFromMs(long eventMs, long savedMs) {
-    return Time.floor(eventMs - Math.max(0, savedMs - eventMs - Time.GRAIN_MS));
+    long lateMs = savedMs - eventMs;
+    return lateMs <= Time.GRAIN_MS
+        ? Time.floor(eventMs)
+        : Time.floor(savedMs)
+            + Math.floorDiv(Time.GRAIN_MS - 2 * lateMs, REACH_STEP_MS) * REACH_STEP_MS;
   }
 
   /**

@@ -64,6 +64,7 @@ public final class LaneFilter {
   /** Rules that each cost less than pushing all their events may together cost more. */
   private FilterStrategy together;
 
+  private Recurrence recurrence = new Recurrence();
   private List<RuleState> known = List.of();
   private List<RuleFilter> enforced = List.of();
   private long accounted;
@@ -281,10 +282,15 @@ public final class LaneFilter {
       known = cache.rules();
       // What the last rules overspent says nothing of these.
       together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
+      recurrence = new Recurrence();
       rules.keySet().removeIf(id -> cache.rule(id) == null);
       known.forEach(
           rule ->
               rules.computeIfAbsent(rule.id(), id -> new RuleFilter(state, cache, rule, throttle)));
+    }
+    if (rules.values().stream().anyMatch(RuleFilter::isOnTrial)) {
+      Recurrence.Finding finding = recurrence.judge(state, cache);
+      rules.values().forEach(rule -> rule.judgeAllowance(finding));
     }
     boolean pushing = rules.size() > 1 && together.mode() == FilterStrategy.Mode.PUSHING;
     // What a new rule overspends must not make the older or the cheaper ones push their events.

@@ -2,6 +2,7 @@ package dev.insitu.site.filter;
 
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.rules.Value;
 import dev.insitu.rules.probability.patterns.PatternEvidence;
 import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.lane.KeyHistory;
@@ -35,6 +36,8 @@ public final class Pushes {
    * in with those of other sites.
    */
   private static final int EXHIBITS_PER_STEP = 8;
+
+  private static final int FEW_NUMBERS = 2;
 
   /** Three events of this weight may be a hit, and be alerted without a pull. */
   private static final double DECISIVE = 1.0 / 3;
@@ -99,6 +102,25 @@ public final class Pushes {
   boolean hasHeavy(LaneRule rule) {
     return pushes.values().stream()
         .anyMatch(push -> push.saved().countsFor(rule) && rule.isHeavy(push.saved().event()));
+  }
+
+  /** Whether the event is pushed, with all that the rule reads but for a few numbers. */
+  boolean lacksLittle(LaneRule rule, SavedEvent saved) {
+    Push push = pushes.get(saved.seq());
+    if (push == null) {
+      return false;
+    }
+    List<Value> lacking =
+        rule.columns().columns().stream()
+            .filter(column -> !push.columns().columns().get(column))
+            .mapToObj(saved.event().values()::get)
+            .toList();
+    return lacking.size() <= FEW_NUMBERS
+        && lacking.stream().allMatch(it -> it instanceof Value.Int || it instanceof Value.Chance);
+  }
+
+  boolean isEmpty() {
+    return pushes.isEmpty();
   }
 
   boolean has(long seq) {
@@ -189,23 +211,25 @@ public final class Pushes {
     KeyHistory.Sent before = history.sent(seq);
     Projection columns = before == null ? push.columns() : before.columns().and(push.columns());
     double weight = 0;
+    boolean isStorm = false;
     for (RuleFilter other : rules) {
       LaneRule rule = other.rule();
+      isStorm |= other.foreseesPulls();
       if (!other.state().postpones(push.saved().event()) && rule.isRelevant(push.saved().event())) {
         double own = rule.countsSites() ? 0 : rule.weight(push.saved().event());
         columns = before != null || own >= NOTABLE ? columns.and(rule.columns()) : columns;
         weight = push.columns().covers(rule.columns()) ? Math.max(weight, own) : weight;
       }
     }
-    // A key's first heavy events are often a fraud's. Later ones are asked for again if they
-    // matter.
+    // Outside a storm, a key's first heavy events are often a fraud's. Others are asked for again
+    // if they matter.
     boolean exhibit =
         shown.contains(seq)
             || push.evidence() && history.sentCount() == 0 && pushes.size() == 1
             || before != null && before.exhibit()
             || (weight <= LaneRule.HEAVY
                 ? Exhibits.isChosen(seq, weight)
-                : push.evidence() || history.sentCount() == 0 && weight >= DECISIVE);
+                : push.evidence() || history.sentCount() == 0 && weight >= DECISIVE && !isStorm);
     return new Note.Pushed(
         cache.lane().id(),
         seq,

@@ -33,6 +33,14 @@ public final class RuleFilter {
   /** So many heavy events beyond that share make a storm. */
   private static final int STORM_EXCESS = 3;
 
+  /**
+   * If this share of the events are their keys' first heavy ones, pulls will soon follow by the
+   * thousand, and pushes already cost about what a claim on every key would.
+   */
+  private static final double SWEEPING = 0.05;
+
+  private static final int SWEEPING_EXCESS = 32;
+
   private final SiteState site;
   private final LaneEvents events;
   private final RuleState state;
@@ -41,6 +49,10 @@ public final class RuleFilter {
   private final RuleThrottle.Account account = new RuleThrottle.Account();
   private final Plan plan;
   private final int share;
+
+  /** Whether the share holds only a sliver of a heavy event, and so only the harmless ones. */
+  private final boolean isSliver;
+
   private final FilterStrategy strategy;
   private final Surveyor surveyor;
 
@@ -55,6 +67,11 @@ public final class RuleFilter {
   /** Null unless the allowance is being lowered. */
   private @Nullable Rescan withdrawal;
 
+  /** A sliver makes every pull a broadcast, and is worth that only if keys are seldom seen. */
+  private boolean onTrial;
+
+  private boolean hasTriedSliver;
+
   private boolean enforced;
   private boolean lanePushes;
   private long keptFromMs;
@@ -67,6 +84,9 @@ public final class RuleFilter {
   private int replies;
   private double heavyExcess;
 
+  /** The keys with a first heavy event, beyond {@link #SWEEPING} of the events. */
+  private double sweepingExcess;
+
   RuleFilter(SiteState site, LaneCache cache, RuleState state, RuleThrottle throttle) {
     Lane lane = cache.lane();
     this.site = site;
@@ -78,13 +98,10 @@ public final class RuleFilter {
     this.share = lane.allowance(state.rule, site.topology().roster(), site.site());
     this.allowance = state.allowance();
     this.keptFromMs = state.keptFromMs();
-    // An allowance that holds only a sliver of a heavy event spares few claims, yet makes every
-    // pull
-    // a broadcast. It is taken up later if the traffic shows that it pays.
-    boolean silent =
-        state.isOpen()
-            ? allowance.last() > WeightLevel.NONE
-            : plan != Plan.ADAPTIVE || WeightLevel.weight(share) >= state.rule.heaviest() / 128;
+    this.isSliver =
+        plan == Plan.ADAPTIVE && WeightLevel.weight(share) < state.rule.heaviest() / 128;
+    this.onTrial = isSliver && share > WeightLevel.NONE && !state.isOpen();
+    boolean silent = state.isOpen() ? allowance.last() > WeightLevel.NONE : !isSliver;
     this.strategy =
         new FilterStrategy(
             silent ? FilterStrategy.Mode.SILENT : FilterStrategy.Mode.CLAIMING,
@@ -153,6 +170,28 @@ public final class RuleFilter {
   /** Whether the rule is open, or this report opens it. */
   boolean isEnforced() {
     return enforced;
+  }
+
+  boolean isOnTrial() {
+    return onTrial;
+  }
+
+  void judgeAllowance(Recurrence.Finding finding) {
+    if (!onTrial || finding == Recurrence.Finding.NONE) {
+      return;
+    } else if (finding == Recurrence.Finding.OFTEN) {
+      giveUpSliver();
+    } else if (strategy.mode() == FilterStrategy.Mode.CLAIMING && !hasTriedSliver) {
+      strategy.change(FilterStrategy.Mode.SILENT, site.closedMs());
+    }
+    hasTriedSliver = true;
+    onTrial = finding == Recurrence.Finding.SELDOM_SO_FAR;
+  }
+
+  private void giveUpSliver() {
+    if (isSliver && strategy.mode() == FilterStrategy.Mode.SILENT) {
+      strategy.change(FilterStrategy.Mode.CLAIMING, site.closedMs());
+    }
   }
 
   /** Begins a report. A higher allowance needs no rescan, and is taken at once. */
@@ -284,6 +323,10 @@ public final class RuleFilter {
     return plan != Plan.ADAPTIVE || !lanePushes && strategy.mode() == FilterStrategy.Mode.SILENT;
   }
 
+  boolean hasSliver(long timeMs) {
+    return isSliver && allowance.at(timeMs) > WeightLevel.NONE && !rule().isTight();
+  }
+
   /**
    * The first claim on a key. One that has outgrown an allowance of a rule that counts a crowd is
    * likely to have done so at many sites, and gets room for a few events only.
@@ -314,7 +357,8 @@ public final class RuleFilter {
   /**
    * Counts an event that is too heavy for an ordinary claim, and returns whether those are rare.
    */
-  boolean noteHeavyEvent() {
+  boolean noteHeavyEvent(boolean isKeysFirst) {
+    sweepingExcess += isKeysFirst ? 1 : 0;
     return ++heavyExcess <= STORM_EXCESS + USUALLY_HEAVY * (state.indexed - accounted);
   }
 
@@ -369,6 +413,11 @@ public final class RuleFilter {
       strategy.record(
           state.indexed - accounted, requests, pushes, claims, replies, site.closedMs());
     }
+    sweepingExcess = Math.max(0, sweepingExcess - SWEEPING * (state.indexed - accounted));
+    if (sweepingExcess > SWEEPING_EXCESS && !lags()) {
+      giveUpSliver();
+    }
+    sweepingExcess = lags() || sweepingExcess > SWEEPING_EXCESS ? 0 : sweepingExcess;
     changeStrategyIfDue();
     heavyExcess -= USUALLY_HEAVY * (state.indexed - accounted);
     heavyExcess = Math.max(0, Math.min(heavyExcess, 8 * STORM_EXCESS));

@@ -249,6 +249,11 @@ public final class UnsentEvents {
     private int first;
     private int next;
 
+    /** How many events it holds, those that were removed included. */
+    int size() {
+      return next - first;
+    }
+
     /** The events before {@code ranked}, heaviest first. Those that have left are dropped late. */
     private final IntPriorityQueue byWeight =
         new IntHeapPriorityQueue(

@@ -2,8 +2,8 @@ package dev.insitu.protocol.codec.coding;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
-import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.Numeral;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -78,7 +78,8 @@ final class NumeralModel {
     if (before != null
         && run != null
         && follows.code(
-            density, learnsStrangers ? areNear(before, given) : blockOf(before) == blockOf(given))) {
+            density,
+            learnsStrangers ? areNear(before, given) : blockOf(before) == blockOf(given))) {
       return near(run, 1 + density, before, given);
     }
     int choice = choices.code(context, blockOf(given));
