@@ -80,6 +80,7 @@ public final class Coordinator {
   private Consumer<KeySnapshot> audit = key -> {};
   private ClusterView view;
   private LongConsumer alertLatencies = latencyMs -> {};
+  private Consumer<String> losses = why -> {};
   private boolean ready;
   private boolean timeConfirmed = true;
   private boolean wantsStandby = true;
@@ -117,7 +118,16 @@ public final class Coordinator {
   private Pipeline newPipeline(Topology sited, ClusterView first) {
     return new Pipeline(
         new Pipeline.Host(
-            node, network, this::send, alertLog, proposer, workers, memory, liveness, bootstrap),
+            node,
+            network,
+            this::send,
+            alertLog,
+            proposer,
+            workers,
+            memory,
+            liveness,
+            bootstrap,
+            why -> losses.accept(why)),
         sited,
         limits,
         audit,
@@ -275,6 +285,11 @@ public final class Coordinator {
   /** The listener gets the latency of each of this coordinator's alerts, in milliseconds. */
   public void onAlert(LongConsumer listener) {
     alertLatencies = listener;
+  }
+
+  /** The listener is told why, whenever this member of the standby loses shards. */
+  public void onLostShards(Consumer<String> listener) {
+    losses = listener;
   }
 
   // Links.

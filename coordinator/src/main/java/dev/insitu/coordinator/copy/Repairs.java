@@ -36,6 +36,21 @@ final class Repairs {
         && Math.abs(nowMs - site.reportedMs) < Timeouts.ALERT_DEADLINE_MS;
   }
 
+  /** Says in a sentence why a standby no longer holds these shards. */
+  String explainLoss(long shards, SiteStreams streams) {
+    List<SiteStream> owing =
+        streams.all().stream()
+            .filter(it -> (it.unfinished() & shards) != Shards.NONE && !contains(it))
+            .toList();
+    boolean areHoles = owing.stream().allMatch(it -> it.unfinished() == it.recent.shards());
+    return "This member of the standby must copy %d shards again, as %s, of %d sites such as %s"
+        .formatted(
+            Long.bitCount(shards),
+            areHoles ? "the feed has lost reports" : "it needs a snapshot or a replay",
+            owing.size(),
+            owing.stream().limit(3).map(it -> it.site.name()).toList());
+  }
+
   boolean contains(SiteStream site) {
     return sites.contains(site);
   }

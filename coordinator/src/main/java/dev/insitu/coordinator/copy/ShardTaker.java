@@ -21,6 +21,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ public final class ShardTaker implements Sieve {
   private final Holdings own;
   private final Workers workers;
   private final BiConsumer<String, Message> send;
+  private final Consumer<String> losses;
   private final PieceLimits limits;
   private final @Nullable Transfer[] transfers = new Transfer[Shards.COUNT];
   private long transferring;
@@ -107,7 +109,9 @@ public final class ShardTaker implements Sieve {
       Holdings own,
       Workers workers,
       BiConsumer<String, Message> send,
+      Consumer<String> losses,
       PieceLimits limits) {
+    this.losses = losses;
     this.node = node;
     this.own = own;
     this.workers = workers;
@@ -256,7 +260,12 @@ public final class ShardTaker implements Sieve {
     long unfinished = own.recovery().unfinished();
     transfers().forEach(it -> advance(it, unfinished, nowMs));
     repairs.update(own.streams(), wanted != Shards.NONE, nowMs);
+    long before = held;
     held = findHeld();
+    long lost = before & ~held & wanted;
+    if (lost != Shards.NONE) {
+      losses.accept(repairs.explainLoss(lost, own.streams()));
+    }
     completed = (completed | held) & own.dispatcher().owned();
     long lacking =
         Math.abs(nowMs - epochMs) < Timeouts.SPARED_MS

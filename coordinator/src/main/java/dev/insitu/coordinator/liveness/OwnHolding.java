@@ -47,6 +47,10 @@ final class OwnHolding {
     report = new Report(shards, readMs);
   }
 
+  boolean hasShards() {
+    return report.shards() != Shards.NONE;
+  }
+
   void leave() {
     isLeaving = true;
   }

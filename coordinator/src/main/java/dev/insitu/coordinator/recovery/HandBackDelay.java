@@ -8,8 +8,8 @@ import dev.insitu.protocol.clock.Time;
 /**
  * Keeps a coordinator that has just started from taking shards back in a storm. That would be a
  * takeover like any other, and make alerts late that its teammates raise on time. It joins at once
- * if a further member is missing, if its team is not the active one, or if a warm standby takes
- * over when it does.
+ * if a further member is missing, if its team is not the active one, if a warm standby takes over
+ * when it does, or if it has kept its shards through a pause.
  */
 public final class HandBackDelay {
   /** From about so many on, a load's lookups are rationed. */
@@ -31,6 +31,7 @@ public final class HandBackDelay {
     if (liveness.isFit()
         || !liveness.isOwnLocationServing()
         || liveness.standby().isWarm()
+        || liveness.hasKeptShards()
         || serving.members().size() + 1
             < liveness.topology().teams().get(serving.activeLocation()).members().size()) {
       startedMs = Time.MAX_TIME;

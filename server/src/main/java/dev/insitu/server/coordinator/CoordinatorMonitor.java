@@ -67,6 +67,7 @@ final class CoordinatorMonitor {
         "1 if it is a live member of the active location",
         () -> active ? 1 : 0);
     lags = new LagMonitor(runtime.topology().beatMs(), metrics.registry());
+    coordinator.onLostShards(LOG::warn);
     coordinator.onAlert(
         latencyMs -> {
           lags.onAlert(latencyMs);

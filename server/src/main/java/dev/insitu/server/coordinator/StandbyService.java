@@ -54,7 +54,9 @@ final class StandbyService implements StandbyApi {
   /** For the core thread. */
   void logChange() {
     StandbyStatus now = status();
-    if (now.state() != logged.state() || !now.team().equals(logged.team())) {
+    if (now.state() != logged.state()
+        || !now.team().equals(logged.team())
+        || now.shards() < logged.shards()) {
       logged = now;
       LOG.info("Now {}", now.detail());
     }

@@ -313,6 +313,37 @@ class StandbyCopyTest {
     assertThat(restatements).isZero();
   }
 
+  /** Its teammates begin to load its shards, and give that up. */
+  @Test
+  void aPausedOwnerGoesOnWithItsKeysIfNoStandbyHasTakenOver() {
+    begin(
+        Stage.RULES,
+        3,
+        world -> world.pieceLimits = new PieceLimits(1 << 20, 16, Long.MAX_VALUE, Long.MAX_VALUE));
+    call("s0", phones(0, 1_000), 0.9);
+    stage.pass(10_000);
+    CoordinatorMachine member = active().get(1);
+    long owned = member.coordinator().ownedShards();
+    standby().get(1).kill();
+    stage.pass(700);
+
+    member.pause();
+    call("s1", phones(0, 500), 0.9);
+    stage.pass(800);
+    member.resume();
+    while (member.coordinator().ownedShards() == Shards.NONE
+        || member.coordinator().liveness().view().assignment().owned() == Shards.NONE) {
+      stage.pass(10);
+    }
+    stage.pass(10);
+
+    assertThat(member.coordinator().ownedShards()).isEqualTo(owned);
+    assertThat(member.coordinator().loadingShards()).isEqualTo(Shards.NONE);
+    call("s2", phones(500, 500), 0.9);
+    stage.pass(10_000);
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 1_000));
+  }
+
   @Test
   void aChangeOfRulesCostsNoCopy() {
     begin(Stage.RULES, 1, world -> {});
