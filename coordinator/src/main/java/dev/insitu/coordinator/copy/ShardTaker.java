@@ -268,9 +268,7 @@ public final class ShardTaker implements Sieve {
     }
     completed = (completed | held) & own.dispatcher().owned();
     long lacking =
-        Math.abs(nowMs - epochMs) < Timeouts.SPARED_MS
-            ? Shards.NONE
-            : wanted & ~held & ~transferring;
+        (Math.abs(nowMs - epochMs) < Timeouts.SPARED_MS ? near : wanted) & ~held & ~transferring;
     // The team is cold for as long as nobody in it has a shard.
     lacking = (lacking & ~near) == Shards.NONE ? lacking : lacking & ~near;
     long underWay = transfers().filter(it -> !it.copy.hasAllKeys()).count();

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.liveness;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Seat;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.MemberStatus.Holding;
@@ -34,6 +35,11 @@ final class OwnHolding {
 
   private long balancedMs = Time.MIN_TIME;
 
+  /** Whether it is in the standby team, with a teammate that could take its shards. */
+  private volatile boolean hasHeir;
+
+  private boolean drains;
+
   /**
    * Its shards that the active team has said that it holds. A copy can overtake that word, and the
    * standby would then be promoted for a load that is over.
@@ -55,6 +61,16 @@ final class OwnHolding {
     isLeaving = true;
   }
 
+  /** One that is to stop ranks last in the standby team, so that its teammates copy its shards. */
+  Seat seatFor(Seat own) {
+    drains |= isLeaving && hasHeir;
+    return drains ? new Seat(own.number(), true) : own;
+  }
+
+  boolean isPassingOn(ClusterView view) {
+    return isLeaving && hasHeir && view.standby().owned() != Shards.NONE;
+  }
+
   void askHandover(long epoch, long clusterMs) {
     handover = new Request(epoch, clusterMs);
   }
@@ -66,10 +82,15 @@ final class OwnHolding {
   }
 
   /**
-   * @param share the shards for which this coordinator is preferred in its team
    * @param expectsStandby whether another team may come to take over
    */
-  void weighShare(ClusterView view, long share, boolean expectsStandby, long clusterMs) {
+  void weighShare(
+      ClusterView view, Location team, String node, boolean expectsStandby, long clusterMs) {
+    long share = team.shareOf(node);
+    hasHeir =
+        view.isStandby()
+            && team.members().stream()
+                .anyMatch(it -> !it.node().equals(node) && !it.seat().draining());
     boolean isActive = view.assignment().active();
     balancedMs = isActive && (view.work().owned() & ~share) != Shards.NONE ? balancedMs : clusterMs;
     boolean keeps = expectsStandby && Math.abs(clusterMs - balancedMs) < LONGEST_KEPT_MS;
@@ -97,7 +118,7 @@ final class OwnHolding {
             ? Math.max(0, activeReadMs - latest.readMs())
             : 0;
     return new Holding(
-        isLeaving ? Shards.NONE : told,
+        isLeaving && !hasHeir ? Shards.NONE : told,
         behindMs - behindMs % (Timeouts.ALERT_DEADLINE_MS / 4),
         behindMs <= MOST_BEHIND_MS,
         asked.epoch() == epoch && Math.abs(clusterMs - asked.atMs()) < Timeouts.HANDOVER_MS);

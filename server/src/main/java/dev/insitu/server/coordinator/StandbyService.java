@@ -23,6 +23,9 @@ import org.slf4j.LoggerFactory;
 final class StandbyService implements StandbyApi {
   private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
 
+  /** Service managers commonly wait 30 s before they kill. */
+  private static final long PASSING_ON_MS = 20_000;
+
   private final NodeRuntime runtime;
   private final LivenessTracker liveness;
   private StandbyStatus logged = StandbyStatus.OFF;
@@ -91,13 +94,15 @@ final class StandbyService implements StandbyApi {
 
   /**
    * Completes once this coordinator can stop at the least cost: a warm standby has taken over from
-   * its team, and another voter leads the alert log. What can't be had in a moment is given up.
+   * its team, another voter leads the alert log, and its teammates have its shards. What can't be
+   * had in time is given up.
    */
   CompletableFuture<?> leave() {
     boolean wasOwner = isOwner();
     liveness.leave();
     return await(() -> !isOwner() || !status().isWarm(), Timeouts.HANDOVER_MS)
         .thenCompose(ended -> leaveLog())
+        .thenCompose(ended -> await(() -> !liveness.isPassingOn(), PASSING_ON_MS))
         .thenRun(
             () -> {
               if (isOwner()) {

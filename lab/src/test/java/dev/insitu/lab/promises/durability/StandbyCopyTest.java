@@ -270,6 +270,37 @@ class StandbyCopyTest {
     assertThat(restatements).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({"true, 0", "true, 2", "false, 0", "false, 1"})
+  void aMemberThatIsToStopLeavesItsShardsToItsTeammates(boolean isActive, int position) {
+    begin(Stage.RULES, 3, world -> {});
+    call("s0", phones(0, 1_000), 0.9);
+    stage.pass(3_000);
+    CoordinatorMachine member = (isActive ? active() : standby()).get(position);
+    givers.clear();
+    restatements = 0;
+
+    member.coordinator().liveness().leave();
+    stage.pass(400);
+    for (int step = 0; step < 100 && member.coordinator().liveness().isPassingOn(); step++) {
+      call("s2", phones(1_000 + step, 1), 0.9);
+      stage.pass(50);
+      assertThat(isWarm()).isTrue();
+    }
+    assertThat(member.coordinator().liveness().isPassingOn()).isFalse();
+    member.kill();
+    stage.pass(3_000);
+
+    assertThat(isWarm()).isTrue();
+    assertThat(givers).containsExactly(member.location);
+    stage.active().coordinator().liveness().askHandover(epoch(), stage.active().nowMs());
+    call("s1", phones(0, 1_000), 0.9);
+    stage.pass(2_000);
+    assertThat(stage.active().location).isEqualTo(member.location);
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 1_000));
+    assertThat(restatements).isZero();
+  }
+
   private long epoch() {
     return stage.active().coordinator().liveness().view().assignment().epoch();
   }
