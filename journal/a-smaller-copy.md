@@ -31,4 +31,3 @@ On the rig, with 2.4 million phones, a whole copy then took 21 MB. The recorded 
 - The keys with events are over half of the copy, and the standby's own log has nearly all of those events. It files them by site and time, so it would need an index by key of ten minutes of all sites.
 - A piece has only a few events of each site to foresee their numbers by. A model that lasted for a shard's whole copy would save about a byte an event, but each piece would then depend on all before it.
 - After days, the start of a standing claim takes 15 bits, though no window reaches back to it. Owners could forget it.
-- A member that returns to the standby team copies its shards from the active team, though its teammates have just copied them.

@@ -96,5 +96,5 @@ The late alert came at the first pause. The rig's sites lagged by 574 ms then, a
   The last site's report comes 140 to 770 ms later than the round trip allows, and collections of 50 to 120 ms follow each other. In the run with 2,250 ms, commits took 1.1 s while the followers mostly answered within 300 ms; we did not find where they waited.
 - **The pending list,** if it is asked for within about 300 ms of the fault, waits for the promotion, its keys and a commit. It took 1.8 and 4.4 s at R = 150. Asked later, it took under 1 s in the last three runs, but for the one with the late vote.
 - **Two faults.** When a site's leader and a lone active coordinator fail half a second apart at R = 150, 15 alerts took up to 2.4 s, before the second round of pulls was gone.
-- **A standby's member that comes, goes or stands still for 0.6 s** makes the standby cold until its shards are copied. The giver would have to keep them until the taker has them.
+- **A standby's member that comes, goes or stands still for 0.6 s** made the standby cold until its shards were copied. [That has since been mended](staying-warm.md).
 - What only hurries a cold load is still there, since a second failure during a copy needs it.

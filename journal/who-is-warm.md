@@ -38,7 +38,7 @@ In that one (10990000000003), the site returned while the standby was in mid-cop
 A local cluster had three teams of one and round trips of 80 ms, on four cores that other work shared. Five coordinators were stopped with SIGTERM and started again while `insitu bench` ran: four that were active, of which at least three led the log, and the standby.
 Each was gone within 0.54 s, and the next standby was warm within 9 s of the stop. The slowest of 761 alerts took 1,522 ms, and no promise was broken. That is one run.
 
-**Still open:** a member that was paused for over about 0.6 s drops its keys, though the feed could bring it up to date. With teams of one, a second failure within about 5 s of such a pause therefore finds a standby that is still copying.
+A member that was paused for over about 0.6 s then dropped its keys, and one that came took its shards before it had them. [Staying warm](staying-warm.md) changed both.
 
 ## Wrong guesses
 - **Behind the present.** We first measured a standby's lag by the clock. But a slow site or an overloaded active team holds both teams up, so the standby would have counted as cold just when it is needed. It is now measured against what the active team says it has read.

@@ -2,13 +2,14 @@
  * Who is active and who is the standby, among three teams that read each other's heartbeats late.
  * tools/check-recovery runs it with Spin. ActiveLocationElector is the code.
  *
- * A team is whole if each shard's owner holds it. A member that comes or goes ends that, until an
- * active team has loaded or a standby has copied. One location may be lost. The model asserts that
- * each failure moves the work at most once, that no cold team replaces a live one, and that in the
- * end one team is active and another is its warm standby.
+ * A team is whole if each shard's owner holds it. A member's loss ends that, until an active team
+ * has loaded or a standby has copied. A member that comes leaves its team whole but unbalanced,
+ * which only a standby can mend. One location may be lost. The model asserts that each such change
+ * moves the work at most once, that no cold team replaces a live one, and that in the end one
+ * balanced team is active and another is its warm standby.
  *
  * Each of these switches off one part: NO_WARMTH_CHECK, NO_FAILURE_CHECK, NO_PROMOTION,
- * NO_NEW_STANDBY, NO_TURNS, NO_VOUCHING.
+ * NO_NEW_STANDBY, NO_TURNS, NO_VOUCHING, NO_BALANCE_CHECK, NO_REBALANCING.
  */
 #ifndef FAULTS
 #define FAULTS 3
@@ -21,13 +22,14 @@ typedef Status {
   byte standby = 1;
   byte turn;
   bit whole = 1;
+  bit unbalanced;
   bit dead;
   bit missesActive
 }
 typedef Team { Status knows[3] }  /* Its own status, and what it has last heard of the others. */
 
 Team teams[3];
-byte faults, moves, clock;
+byte faults, moves, putOff, clock;
 bit lostOne;
 
 #define seen(i) teams[_pid].knows[i]
@@ -38,6 +40,7 @@ bit lostOne;
 #define THIRD (3 - _pid - me.activeTeam)
 #define ISNEWS(i) (seen(i).dead != own(i).dead || !own(i).dead && (seen(i).epoch != own(i).epoch \
   || seen(i).standby != own(i).standby || seen(i).turn != own(i).turn \
+  || seen(i).unbalanced != own(i).unbalanced \
   || seen(i).whole != own(i).whole || seen(i).missesActive != own(i).missesActive))
 #define MERIT(i) (seen(i).dead -> 0 : 1 + seen(i).whole)
 #define BEST (MERIT(LAST) > MERIT(NEXT) -> LAST : NEXT)
@@ -47,7 +50,8 @@ bit lostOne;
 
 inline settle() {
   me.missesActive = seen(me.activeTeam).dead;
-  me.whole = me.whole && (me.activeTeam == _pid || me.standby == _pid)
+  me.whole = me.whole && (me.activeTeam == _pid || me.standby == _pid);
+  me.unbalanced = me.unbalanced && me.whole
 }
 
 inline hear(i) {
@@ -57,6 +61,7 @@ inline hear(i) {
   :: else ->
      seen(i).epoch = own(i).epoch; seen(i).activeTeam = own(i).activeTeam;
      seen(i).standby = own(i).standby; seen(i).turn = own(i).turn;
+     seen(i).unbalanced = own(i).unbalanced;
      seen(i).whole = own(i).whole; seen(i).missesActive = own(i).missesActive;
      if
      :: own(i).epoch > me.epoch || own(i).epoch == me.epoch && own(i).turn > me.turn ->
@@ -69,7 +74,9 @@ inline hear(i) {
 }
 
 inline takeOver() {
-  moves++; assert(moves <= faults);
+  /* A failure that promotes an unbalanced team puts off the move that was to mend that. */
+  putOff = putOff + (me.unbalanced && !seen(me.activeTeam).whole || me.unbalanced && me.missesActive);
+  moves++; assert(moves <= faults + putOff);
   clock++; me.epoch = clock; me.activeTeam = _pid; me.standby = BEST; me.turn = 0;
   settle()
 }
@@ -79,8 +86,10 @@ active [3] proctype team() {
   do
   :: d_step { !me.dead && ISNEWS(NEXT) -> hear(NEXT) }
   :: d_step { !me.dead && ISNEWS(LAST) -> hear(LAST) }
-  :: d_step { !me.dead && me.whole && faults < FAULTS -> faults++; me.whole = 0 }
-  :: d_step { !lostOne && faults < FAULTS -> faults++; lostOne = 1; me.dead = 1; me.whole = 0 }
+  :: d_step { !me.dead && me.whole && faults < FAULTS -> faults++; me.whole = 0; me.unbalanced = 0 }
+  :: d_step { !me.dead && me.whole && !me.unbalanced && faults < FAULTS -> faults++; me.unbalanced = 1 }
+  :: d_step { !me.dead && me.unbalanced && me.standby == _pid -> me.unbalanced = 0 }
+  :: d_step { !lostOne && faults < FAULTS -> faults++; lostOne = 1; me.dead = 1; me.whole = 0; me.unbalanced = 0 }
 #ifndef NO_PROMOTION
   :: d_step { !me.dead && !me.whole && me.activeTeam == _pid -> me.whole = 1 }
 #endif
@@ -98,7 +107,14 @@ active [3] proctype team() {
        && me.whole
 #endif
 #ifndef NO_FAILURE_CHECK
-       && !seen(me.activeTeam).whole
+       && (!seen(me.activeTeam).whole
+#ifndef NO_REBALANCING
+       || seen(me.activeTeam).unbalanced
+#ifndef NO_BALANCE_CHECK
+       && !me.unbalanced
+#endif
+#endif
+       )
 #endif
        ) -> assert(me.whole); takeOver()
      }
@@ -116,7 +132,7 @@ active [3] proctype team() {
 #endif
   :: timeout ->
      assert(me.dead || own(me.activeTeam).activeTeam == me.activeTeam && own(me.activeTeam).whole
-       && me.standby == own(me.activeTeam).standby && own(me.standby).whole);
+       && !own(me.activeTeam).unbalanced && me.standby == own(me.activeTeam).standby && own(me.standby).whole);
      break
   od
 }
