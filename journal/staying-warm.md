@@ -20,7 +20,8 @@ A teammate calls its copy whole only when it has seen the shard's events in the 
 The active team follows the same rule, or a promotion half way would load the rest. But a member can't copy there, since its effects are on or off for all of its shards. So an unbalanced active team yields to a warm and balanced standby, and evens itself out as the standby.
 If none comes in three minutes, the holders stop saying that they hold those shards, and the newcomer loads them from the sites. With one team, or at level 14, they do so at once, which is the old behaviour.
 
-`tools/promotion.pml` now has balance. If the standby's own balance is not asked for, the two teams can change roles for ever. Spin also showed that a failure in mid-move makes that move happen twice, which costs no load. The model leaves out the members within a team.
+`tools/promotion.pml` now has balance. If the standby's own balance is not asked for, the two teams can change roles for ever. Spin also showed that a failure in mid-move makes that move happen twice, which costs no load.
+It holds with three changes. With four, Spin finds two spare moves: a location dies while another is still two epochs behind, and both survivors take over. That costs time and no answer, and we left it. The model leaves out the members within a team.
 
 ## A member that was paused
 It used to forget all, since "all that it believed is stale". That is true of who is alive, but its keys are only *behind*, and its cursors say by how much. A standby whose feed has stopped is in the same state, and can already be rewound or promoted.

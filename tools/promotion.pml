@@ -9,7 +9,8 @@
  * balanced team is active and another is its warm standby.
  *
  * Each of these switches off one part: NO_WARMTH_CHECK, NO_FAILURE_CHECK, NO_PROMOTION,
- * NO_NEW_STANDBY, NO_TURNS, NO_VOUCHING, NO_BALANCE_CHECK, NO_REBALANCING.
+ * NO_NEW_STANDBY, NO_TURNS, NO_VOUCHING. Members come only with JOINS, and then there are
+ * NO_BALANCE_CHECK and NO_REBALANCING too.
  */
 #ifndef FAULTS
 #define FAULTS 3
@@ -87,7 +88,9 @@ active [3] proctype team() {
   :: d_step { !me.dead && ISNEWS(NEXT) -> hear(NEXT) }
   :: d_step { !me.dead && ISNEWS(LAST) -> hear(LAST) }
   :: d_step { !me.dead && me.whole && faults < FAULTS -> faults++; me.whole = 0; me.unbalanced = 0 }
+#ifdef JOINS
   :: d_step { !me.dead && me.whole && !me.unbalanced && faults < FAULTS -> faults++; me.unbalanced = 1 }
+#endif
   :: d_step { !me.dead && me.unbalanced && me.standby == _pid -> me.unbalanced = 0 }
   :: d_step { !lostOne && faults < FAULTS -> faults++; lostOne = 1; me.dead = 1; me.whole = 0; me.unbalanced = 0 }
 #ifndef NO_PROMOTION
