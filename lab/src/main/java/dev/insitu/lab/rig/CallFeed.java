@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class CallFeed {
   static final int HARMLESS_ONE_IN = 8;
   private static final double HARMLESS_SCORE = 0.002;
+  private static final double DOUBTFUL_SCORE = 0.3;
+
+  /** At first, one in eight phones is kept instead. Sites learn then how often a phone calls. */
+  private static final long BY_PHONE_MS = 30_000;
 
   private final Traffic traffic;
   private final int site;
@@ -46,7 +50,7 @@ final class CallFeed {
       if (call.time() > untilMs) {
         break;
       }
-      if (taken++ % HARMLESS_ONE_IN == 0 || call.time() >= wholeFromMs || !isHarmless(call)) {
+      if (isKept(call, taken++)) {
         calls.add(call);
       }
     }
@@ -75,9 +79,19 @@ final class CallFeed {
     return !slice.isEmpty();
   }
 
-  private static boolean isHarmless(Event call) {
+  private boolean isKept(Event call, int turn) {
+    if (call.time() >= wholeFromMs) {
+      return true;
+    }
+    String caller = ((Value.Text) call.value(0)).text();
+    return call.time() < BY_PHONE_MS
+        ? caller.hashCode() % HARMLESS_ONE_IN == 0 || !scoresAtMost(call, DOUBTFUL_SCORE)
+        : turn % HARMLESS_ONE_IN == 0 || !scoresAtMost(call, HARMLESS_SCORE);
+  }
+
+  private static boolean scoresAtMost(Event call, double most) {
     for (Value value : call.values()) {
-      if (value instanceof Value.Chance score && score.probability() > HARMLESS_SCORE) {
+      if (value instanceof Value.Chance score && score.probability() > most) {
         return false;
       }
     }

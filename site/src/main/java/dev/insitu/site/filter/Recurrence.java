@@ -5,6 +5,7 @@ import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.LaneEvents;
 import dev.insitu.site.store.SavedEvent;
+import java.util.LongSummaryStatistics;
 
 /**
  * Tells from a lane's latest events whether its keys come often enough for a claim on each to pay.
@@ -47,6 +48,9 @@ final class Recurrence {
 
   private static final long BUSY_GAP_MS = 30;
 
+  /** Times may be whole seconds, and a few busy keys make most repeats within one. */
+  private static final long LEAST_SPAN_MS = 1_500;
+
   private long sinceMs = Time.MAX_TIME;
   private long nextAgeMs;
 
@@ -69,23 +73,35 @@ final class Recurrence {
 
     int sampled = 0;
     double repeats = 0;
+    LongSummaryStatistics timesMs = new LongSummaryStatistics();
     for (long seq = fromSeq; seq < untilSeq; seq += 1 + (untilSeq - fromSeq) / MOST_SAMPLED) {
       long events = eventsOfItsKey(cache, seq, fromSeq);
-      sampled += events > 0 ? 1 : 0;
-      repeats += events > 0 ? 1 - 1.0 / events : 0;
+      if (events > 0) {
+        sampled++;
+        repeats += 1 - 1.0 / events;
+        timesMs.accept(store.timeOf(seq));
+      }
     }
     if (ageMs >= TRIAL_MS) {
       return sampled < FEW || repeats > REPEATS * sampled ? Finding.OFTEN : Finding.SELDOM;
     }
-    double share = REPEATS * ageMs / (ageMs + HALF_MS);
+    // While senders are held up, the events span less than the time that has passed.
+    return sampled == 0
+        ? Finding.NONE
+        : early(sampled, repeats, Math.min(ageMs, timesMs.getMax() - timesMs.getMin()));
+  }
+
+  private static Finding early(int sampled, double repeats, long spanMs) {
+    double share = REPEATS * spanMs / (spanMs + HALF_MS);
+    double lead = repeats - share * sampled;
     // An event stands for a part of its key, which halves the variance of a count.
     double error = Math.sqrt(sampled * share * (1 - share) / 2);
-    if (sampled >= FEW && repeats > share * sampled + SURE * error + 1) {
+    if (sampled >= FEW && spanMs >= LEAST_SPAN_MS && lead > SURE * error + 1
+        || repeats > REPEATS * (sampled + FEW)) {
       return Finding.OFTEN;
     }
-    return sampled == 0 || ageMs < Math.min(HESITATION_MS, sampled * BUSY_GAP_MS)
-        ? Finding.NONE
-        : Finding.SELDOM_SO_FAR;
+    boolean isBusy = spanMs < sampled * BUSY_GAP_MS;
+    return isBusy && (spanMs < HESITATION_MS || lead > 0) ? Finding.NONE : Finding.SELDOM_SO_FAR;
   }
 
   /** It is 0 if the lane has no such event. */

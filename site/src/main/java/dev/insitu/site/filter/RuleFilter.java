@@ -41,6 +41,9 @@ public final class RuleFilter {
 
   private static final int SWEEPING_EXCESS = 32;
 
+  /** A sliver is taken to spare claims at once, also for the records that come this late. */
+  private static final long USUALLY_LATE_MS = 60_000;
+
   private final SiteState site;
   private final LaneEvents events;
   private final RuleState state;
@@ -211,7 +214,8 @@ public final class RuleFilter {
     } else if (!enforced || withdrawal != null || lags()) {
       return;
     } else if (wantsAllowance() && allowance.last() < share) {
-      allowance = allowance.raise(Time.floor(nowMs), Time.MAX_TIME, share);
+      long fromMs = Time.floor(nowMs - (isSliver ? USUALLY_LATE_MS : 0));
+      allowance = allowance.raise(fromMs, Time.MAX_TIME, share);
     } else if (!wantsAllowance() && allowance.last() > WeightLevel.NONE) {
       long fromMs = Time.floor(nowMs - rule().withinMs() - Time.GRAIN_MS);
       allowance =
