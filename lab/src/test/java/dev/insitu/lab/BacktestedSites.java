@@ -114,7 +114,7 @@ final class BacktestedSites extends AskedSites {
     tasks = 0;
     BacktestSpec spec =
         new BacktestSpec(
-            Script.parseRule(text, streams), streams, sinceMs, untilMs, nowMs, lostEvents);
+            Script.parseRule(text, streams), sinceMs, untilMs, nowMs, lostEvents, Map.of());
     ListedAlerts alerts = new ListedAlerts();
     List<BacktestReport> reports = new ArrayList<>();
     new Backtest(

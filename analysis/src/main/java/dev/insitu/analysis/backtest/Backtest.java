@@ -282,7 +282,7 @@ public final class Backtest {
         .setUntilHash(untilHash)
         .setFirstMs(spec.firstMs())
         .setLastMs(spec.untilMs())
-        .setSavedByMs(spec.asOfMs())
+        .setSavedByMs(spec.asOfMs()).putAllLists(spec.lists())
         .setMostBytes(mostBytes);
   }
 

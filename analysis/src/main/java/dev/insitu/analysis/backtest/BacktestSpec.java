@@ -1,4 +1,6 @@
 package dev.insitu.analysis.backtest;
+import dev.insitu.protocol.proto.ListVersion;
+import java.util.Map;
 
 import dev.insitu.alertlog.LostEvents;
 import dev.insitu.rules.Expressions;
@@ -16,9 +18,10 @@ import java.util.stream.Collectors;
  * What a backtest is asked to find: the alerts of a rule on the windows that end in a span.
  *
  * @param asOfMs only the events count that were saved by then
+ * @param lists the versions that stand in for those of the events' own times, unless it is empty
  */
 public record BacktestSpec(
-    Rule rule, List<Schema> streams, long sinceMs, long untilMs, long asOfMs, LostEvents lost) {
+    Rule rule, long sinceMs, long untilMs, long asOfMs, LostEvents lost, Map<String, ListVersion> lists) {
   /** The time of the earliest event that any of its windows can hold. */
   long firstMs() {
     return rule.firstMs(sinceMs);

@@ -1,4 +1,7 @@
 package dev.insitu.api.routes;
+import dev.insitu.protocol.proto.ListVersion;
+import java.util.Map;
+import java.util.TreeMap;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.analysis.backtest.BacktestReport;
@@ -24,6 +27,13 @@ final class BacktestJson {
     json.writeNumberField("since", spec.sinceMs());
     json.writeNumberField("until", spec.untilMs());
     json.writeNumberField("as_of", spec.asOfMs());
+    if (!spec.lists().isEmpty()) {
+      json.writeObjectFieldStart("lists");
+      for (Map.Entry<String, ListVersion> list : new TreeMap<>(spec.lists()).entrySet()) {
+        json.writeNumberField(list.getKey(), list.getValue().getNumber());
+      }
+      json.writeEndObject();
+    }
     // Without a key or a site there is no count, and least of all one of 0.
     BacktestReport report =
         status

@@ -1,4 +1,7 @@
 package dev.insitu.api.routes;
+import dev.insitu.protocol.proto.ListVersion;
+import java.util.HashMap;
+import dev.insitu.protocol.cluster.FeatureLevel;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.analysis.backtest.BacktestSpec;
@@ -33,7 +36,7 @@ final class BacktestRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("PUT", PATH, Route.Access.READ, this::put).withQuery("since", "until", "seconds"),
+        new Route("PUT", PATH, Route.Access.READ, this::put).withQuery("since", "until", "seconds", "lists"),
         new Route("GET", PATH, Route.Access.READ, this::get),
         new Route("DELETE", PATH, Route.Access.READ, this::cancel),
         new Route("GET", PATH + "/alerts", Route.Access.READ, this::alerts)
@@ -51,10 +54,34 @@ final class BacktestRoutes {
     }
     return coordinator
         .catchUp()
-        .thenApplyAsync(current -> reply(id, start(id, request, seconds)), parser);
+        .thenCompose(current -> wantsCurrentLists(request) ? coordinator.lists().all() : CompletableFuture.completedFuture(List.<ListsApi.Status>of()))
+        .thenApplyAsync(lists -> reply(id, start(id, request, seconds, lists)), parser);
   }
 
-  private BacktestsApi.Status start(String id, Request request, long seconds) {
+  private boolean wantsCurrentLists(Request request) {
+    String lists = request.parameter("lists").orElse("saved");
+    if (lists.equals("current")) {
+      coordinator.requireLevel(FeatureLevel.V15, "backtests with the current lists");
+    } else if (!lists.equals("saved")) {
+      throw Problem.badRequest("lists is 'saved', for those of each event's time, or 'current'");
+    }
+    return lists.equals("current");
+  }
+
+  private static Map<String, ListVersion> versionsFor(Rule rule, List<ListsApi.Status> lists) {
+    Map<String, ListVersion> versions = new HashMap<>();
+    for (ListsApi.Status list : lists) {
+      if (rule.lists().contains(list.head().getName())) {
+        if (!list.lost().isEmpty()) {
+          throw Problem.unavailable("the coordinators' log has lost changes of " + list.head().getName());
+        }
+        versions.put(list.head().getName(), list.head().getVersion());
+      }
+    }
+    return versions;
+  }
+
+  private BacktestsApi.Status start(String id, Request request, long seconds, List<ListsApi.Status> lists) {
     Rule rule = RuleRoutes.parse(coordinator, request.body());
     coordinator.checkSites(rule);
     long nowMs = coordinator.backtests().nowMs();
@@ -65,11 +92,11 @@ final class BacktestRoutes {
     }
     BacktestSpec spec =
         new BacktestSpec(
-            rule, coordinator.streams(), sinceMs, untilMs, nowMs, coordinator.lostEvents());
+            rule, sinceMs, untilMs, nowMs, coordinator.lostEvents(), versionsFor(rule, lists));
     BacktestsApi.Status status = coordinator.backtests().start(id, spec, 1000 * seconds);
     BacktestSpec known = status.spec();
     if (!known.rule().text().equals(rule.text())
-        || request.time("since", known.sinceMs()) != known.sinceMs()
+        || known.lists().isEmpty() != spec.lists().isEmpty() || request.time("since", known.sinceMs()) != known.sinceMs()
         || Math.min(known.asOfMs(), request.time("until", known.untilMs())) != known.untilMs()) {
       throw Problem.conflict("the backtest " + id + " is of another rule or span; choose a new id");
     }

@@ -418,6 +418,7 @@ paths:
         - $ref: "#/components/parameters/since"
         - $ref: "#/components/parameters/until"
         - {name: seconds, in: query, schema: {type: integer, minimum: 1, maximum: 900, default: 120}, description: It stops after so long.}
+        - {name: lists, in: query, schema: {enum: [saved, current], default: saved}, description: "With current, every event is tested against today's lists and tables. The answer's lists then has their versions."}
       requestBody: {$ref: "#/components/requestBodies/Rule"}
       responses:
         "200": {$ref: "#/components/responses/Backtest"}

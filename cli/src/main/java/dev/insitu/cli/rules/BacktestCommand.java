@@ -40,6 +40,13 @@ final class BacktestCommand implements Callable<Integer> {
       description = "Shows up to so many alerts. Default: 20, or with --json all that were kept.")
   private @Nullable Integer mostAlerts;
 
+  // It shows what a range that was listed since would have caught. It is off because the result is
+  // then not what the rule would have raised at the time. See journal/tables.md.
+  @Option(
+      names = "--current-lists",
+      description = "Tests every event against today's lists and tables, not those of its time.")
+  boolean currentLists;
+
   @Parameters(index = "0", paramLabel = "FILE", description = "A rules file, or one CREATE RULE.")
   Path file;
 
@@ -64,7 +71,7 @@ final class BacktestCommand implements Callable<Integer> {
     for (Rule rule : rules) {
       JsonNode outcome =
           new RemoteBacktest(
-                  coordinators, output, rule, range.addTo(Query.NONE).with("seconds", seconds))
+                  coordinators, output, rule, range.addTo(Query.NONE).with("seconds", seconds).with("lists", currentLists ? "current" : null))
               .run(shown);
       output.result(outcome, () -> BacktestPrinter.print(output, outcome));
       allHaveResults &= outcome.has("result");

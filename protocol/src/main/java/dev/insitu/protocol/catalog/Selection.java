@@ -78,8 +78,24 @@ public record Selection(Rule rule, Evaluator evaluator) {
     return (level.allows(FeatureLevel.V13)
             ? Lane.dealAlike(kept, other)
             : Lane.haveSameKeys(kept, other))
-        && new Projection(kept.columns()).covers(new Projection(other.columns()))
-        && (Relevance.predicatesOf(other.body())
+        && new Projection(kept.columns()).covers(new Projection(other.columns())) && hasEvents(kept, other, level);
+  }
+
+  /** Whether it keeps all that the other rule needs to ask its lists anew, whatever they hold. */
+  public boolean coversUnderAnyLists(Rule other) {
+    Selection wanted = of(other);
+    BitSet needed = other.columns();
+    needed.or(wanted.onlyLookedUp());
+    wanted.lookups().forEach(lookup -> needed.clear(lookup.answer()));
+    boolean dependsOnLists = isOfAll(rule) ? rule.key().columns().intersects(answersOf(rule.lists(), test -> true)) : !rule.lists().isEmpty();
+    return !dependsOnLists
+        && Lane.dealAlike(rule, other)
+        && new Projection(rule.columns()).covers(new Projection(needed))
+        && hasEvents(rule, other, FeatureLevel.NEWEST);
+  }
+
+  private static boolean hasEvents(Rule kept, Rule other, FeatureLevel level) {
+    return (Relevance.predicatesOf(other.body())
                 .allMatch(
                     test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it)))
             || (level.allows(FeatureLevel.V12) && Overlap.narrows(other, kept)));

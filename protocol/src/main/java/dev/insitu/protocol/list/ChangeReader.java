@@ -1,4 +1,5 @@
 package dev.insitu.protocol.list;
+import org.jspecify.annotations.Nullable;
 
 import dev.insitu.rules.ListEntries;
 import java.util.ArrayList;
@@ -7,8 +8,10 @@ import java.util.List;
 
 /** Steps through what a {@link ChangeWriter} wrote, without making an object for each change. */
 public final class ChangeReader {
-  private final byte[] bytes;
-  private final byte[] entry = new byte[ListEntries.MOST_BYTES];
+  private static final byte[] NOTHING = {};
+
+ private final byte[] bytes;
+  private final byte[] entry;
   private int position;
   private int length;
   private boolean present;
@@ -19,6 +22,10 @@ public final class ChangeReader {
   private int valuesAt = -1;
 
   public ChangeReader(byte[] bytes) {
+ this(bytes, new byte[ListEntries.MOST_BYTES]); }
+
+ private ChangeReader(byte[] bytes, byte[] entry) {
+ this.entry = entry;
     this.bytes = bytes;
   }
 
@@ -35,8 +42,16 @@ public final class ChangeReader {
     if (position == bytes.length) {
       return false;
     }
-    present = true;
-    for (; bytes[position + 1] == 0; position += 2) {
+    int at = pass();
+    int shared = bytes[at] & 0xFF;
+    length = shared + (bytes[at + 1] & 0xFF);
+    System.arraycopy(bytes, at + 2, entry, shared, length - shared);
+    return true;
+  }
+
+  /** Moves past the next change, and returns where its entry is written. */
+  private int pass() {
+    present = true; for (; bytes[position + 1] == 0; position += 2) {
       if (bytes[position] == ChangeWriter.REMOVAL) {
         present = false;
       } else {
@@ -44,16 +59,11 @@ public final class ChangeReader {
         modelAt = -1;
       }
     }
-    int shared = bytes[position++] & 0xFF;
-    int own = bytes[position++] & 0xFF;
-    System.arraycopy(bytes, position, entry, shared, own);
-    position += own;
-    length = shared + own;
+    int at = position;
+ position += 2 + (bytes[at + 1] & 0xFF);
     valuesAt = -1;
     if (readsRows && present) {
-      passValues();
-    }
-    return true;
+      passValues(); } return at;
   }
 
   private void passValues() {
@@ -92,11 +102,42 @@ public final class ChangeReader {
    * there is one.
    */
   public boolean seek(byte[] text, int length) {
-    int order = -1;
-    while (order < 0 && advance()) {
-      order = Arrays.compareUnsigned(entry, 0, this.length, text, 0, length);
+    int order = -1; while (order < 0 && advance()) { order = Arrays.compareUnsigned(entry, 0, this.length, text, 0, length); } return order == 0; }
+
+  /**
+   * In one block of sorted changes, the change of the first {@code length} bytes of a text. It
+   * spells no entry out: one that shares more with the last than the text does is still too low.
+   */
+  public static @Nullable Change find(byte[] block, byte[] text, int length) {
+    ChangeReader reader = new ChangeReader(block, NOTHING);
+    for (int matched = 0; reader.position < block.length; ) {
+      int at = reader.pass();
+      int shared = block[at] & 0xFF;
+      if (shared <= matched) {
+        int end = shared + (block[at + 1] & 0xFF);
+        int own = at + 2 - shared;
+        matched = shared;
+        while (matched < Math.min(end, length) && block[own + matched] == text[matched]) {
+          matched++;
+        }
+        if (matched == length) {
+          return end > length ? null : new Change(Arrays.copyOf(text, length), reader.present, reader.values());
+        } else if (matched < end && (block[own + matched] & 0xFF) > (text[matched] & 0xFF)) {
+          return null;
+        }
+      }
     }
-    return order == 0;
+    return null;
+  }
+
+  /** Whether nothing follows so many changes of a piece, or what does can be read by itself. */
+  public boolean endsBlock(int read) {
+    return position == bytes.length
+        || read % ChangeWriter.BLOCK_CHANGES == 0
+        || (read % ChangeWriter.BLOCK_ROWS == 0
+            && bytes[position] == ChangeWriter.ROWS_BEGIN
+            && bytes[position + 1] == 0
+            && bytes[position + 2] == 0);
   }
 
   /** Where the next change begins. */

@@ -1,4 +1,5 @@
 package dev.insitu.protocol.list;
+import java.util.TreeSet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -20,7 +21,7 @@ class ChangeWriterTest {
 
       ChangeReader reader = new ChangeReader(bytes);
       for (int i = 0; i < changes.size(); i++) {
-        if (i % ChangeWriter.BLOCK_CHANGES == 0) {
+        if (reader.endsBlock(i)) {
           assertThat(
                   shown(
                       ChangeReader.all(Arrays.copyOfRange(bytes, reader.position(), bytes.length))))
@@ -33,7 +34,23 @@ class ChangeWriterTest {
   }
 
   @Test
-  void aDifferenceHasTheRowsWhoseValuesChanged() {
+  void aBlockGivesEachOfItsChangesAndNoOther() {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      TreeSet<Change> changes = new TreeSet<>(Change.ORDER);
+      Stream.generate(changesOf(random)).limit(ChangeWriter.BLOCK_CHANGES).forEach(changes::add);
+      byte[] block = ChangeWriter.piece(changes.iterator(), Integer.MAX_VALUE).toByteArray();
+
+      for (int number = 0; number < 600; number++) {
+        Change sought = Change.of("+" + number, true);
+        byte[] text = (sought.text() + "77").getBytes(UTF_8);
+        assertThat(shown(Stream.ofNullable(ChangeReader.find(block, text, sought.entry().length)).toList()))
+            .isEqualTo(shown(List.copyOf(changes.subSet(sought, true, sought, true))));
+      }
+    }
+  }
+
+  @Test void aDifferenceHasTheRowsWhoseValuesChanged() {
     assertThat(
             shown(
                 ChangeReader.all(

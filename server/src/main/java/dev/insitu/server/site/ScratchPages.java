@@ -1,4 +1,6 @@
 package dev.insitu.server.site;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -48,6 +50,10 @@ public final class ScratchPages implements Pages, AutoCloseable {
 
   private final Path folder;
   private final long memoryBytes;
+
+  /** By file, if they are read through memory. */
+ private final @Nullable Map<Long, ByteBuffer> mappings;
+
   private final HeapPages newest = new HeapPages();
   private final NavigableMap<Long, FileChannel> files = new ConcurrentSkipListMap<>();
   private final ExecutorService writer =
@@ -69,6 +75,19 @@ public final class ScratchPages implements Pages, AutoCloseable {
   private int loadedUntil;
 
   public ScratchPages(Path folder, long memoryBytes) {
+    this(folder, memoryBytes, null);
+  }
+
+  /**
+   * For pages that are read at random for every event, where a system call would cost more than all
+   * else. They are mapped, so the kernel's cache of them counts toward the process.
+   */
+  public static ScratchPages mapped(Path folder, long memoryBytes) {
+    return new ScratchPages(folder, memoryBytes, new ConcurrentHashMap<>());
+  }
+
+  private ScratchPages(Path folder, long memoryBytes, @Nullable Map<Long, ByteBuffer> mappings) {
+    this.mappings = mappings;
     this.folder = folder;
     this.memoryBytes = memoryBytes;
     writer.execute(this::removeLeftovers);
@@ -102,7 +121,7 @@ public final class ScratchPages implements Pages, AutoCloseable {
     int endBlock = Math.floorDiv(offset + length - 1, BLOCK_BYTES) + 1;
     boolean goesOn = page == loadedPage && firstBlock >= loadedFrom && firstBlock <= loadedUntil;
     if (!goesOn || endBlock > loadedUntil) {
-      load(page, firstBlock, goesOn ? BLOCKS_PER_PAGE : endBlock);
+      load(page, firstBlock, goesOn && mappings == null ? BLOCKS_PER_PAGE : endBlock);
     }
     for (int done = 0; done < length; ) {
       int skipped = (offset + done) % BLOCK_BYTES;
@@ -114,15 +133,11 @@ public final class ScratchPages implements Pages, AutoCloseable {
   }
 
   private void load(long page, int fromBlock, int untilBlock) {
-    FileChannel file = Objects.requireNonNull(files.get(page / PAGES_PER_FILE));
+    
     loadedPage = -1;
     loaded.clear().limit((untilBlock - fromBlock) * STORED_BLOCK_BYTES);
     try {
-      while (loaded.hasRemaining()) {
-        if (file.read(loaded, placeOf(page, fromBlock) + loaded.position()) < 0) {
-          throw new EOFException("it has been cut short");
-        }
-      }
+      fill(page / PAGES_PER_FILE, placeOf(page, fromBlock));
       for (int block = fromBlock, start = 0;
           block < untilBlock;
           block++, start += STORED_BLOCK_BYTES) {
@@ -141,8 +156,21 @@ public final class ScratchPages implements Pages, AutoCloseable {
     }
   }
 
-  @Override
-  public int touch(long page, int offset) {
+  private void fill(long number, long place) throws IOException {
+    ByteBuffer mapping = mappings == null ? null : mappings.get(number);
+    if (mapping != null) {
+      mapping.get((int) place, loaded.array(), 0, loaded.limit());
+      return;
+    }
+    FileChannel file = Objects.requireNonNull(files.get(number));
+    while (loaded.hasRemaining()) {
+      if (file.read(loaded, place + loaded.position()) < 0) {
+        throw new EOFException("it has been cut short");
+      }
+    }
+  }
+
+  @Override public int touch(long page, int offset) {
     return newest.touch(page, offset);
   }
 
@@ -210,6 +238,9 @@ public final class ScratchPages implements Pages, AutoCloseable {
       Files.createDirectories(folder);
       file = FileChannel.open(pathOf(number), CREATE, READ, WRITE);
       files.put(number, file);
+      if (mappings != null) {
+        mappings.put(number, file.map(FileChannel.MapMode.READ_ONLY, 0, (long) PAGES_PER_FILE * BLOCKS_PER_PAGE * STORED_BLOCK_BYTES));
+      }
     }
     return file;
   }
@@ -217,6 +248,10 @@ public final class ScratchPages implements Pages, AutoCloseable {
   private void remove(Map<Long, FileChannel> unwanted) {
     try {
       for (Map.Entry<Long, FileChannel> file : unwanted.entrySet()) {
+        if (mappings != null && mappings.remove(file.getKey()) != null) {
+          // The mapping would keep its room on the disk until it is collected.
+          file.getValue().truncate(0);
+        }
         file.getValue().close();
         Files.deleteIfExists(pathOf(file.getKey()));
         files.remove(file.getKey());

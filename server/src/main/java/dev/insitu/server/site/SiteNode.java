@@ -164,7 +164,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
                 entry -> runtime.appends().watch(runtime.log().appendAsLeader(entry)),
                 runtime.core()));
     site.limitIndexes(INDEX_BYTES);
-    listPages = new ScratchPages(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
+    listPages = ScratchPages.mapped(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
     site.keepListsOn(listPages);
     idPages = new ScratchPages(config.data().resolve("scratch-ids"), ID_PAGES_BYTES);
     site.keepIdsOn(idPages, IdLimits.USUAL);

@@ -1,4 +1,7 @@
 package dev.insitu.site.backtest;
+import java.util.function.UnaryOperator;
+import dev.insitu.protocol.proto.ListVersion;
+import java.util.Map;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Selection;
@@ -44,6 +47,10 @@ final class HeldEvents {
   private final Rule rule;
   private final BitSet columns;
   private final boolean testsLists;
+
+ /** Those that stand in for the versions of the events' own times, unless there are none. */
+ private final Map<String, ListVersion> versions;
+
   private final @Nullable LaneCache archived;
   private final LaneEvents events;
   private final long fromSeq;
@@ -56,7 +63,8 @@ final class HeldEvents {
     this.rule = rule;
     this.columns = columns;
     testsLists = !rule.lists().isEmpty();
-    long recentFromMs = state.store().keptFromMs(rule.stream());
+    versions = task.getListsMap();
+ long recentFromMs = state.store().keptFromMs(rule.stream());
     archived =
         state.lanes().stream()
             .filter(cache -> recentFromMs > task.getFirstMs() && covers(cache.lane(), rule))
@@ -70,9 +78,9 @@ final class HeldEvents {
     keptFromMs = archived != null ? keptFromMs(archived) : recentFromMs;
   }
 
-  private static boolean covers(Lane lane, Rule rule) {
+  private boolean covers(Lane lane, Rule rule) {
     Selection selection = lane.selection();
-    return selection != null && Selection.covers(selection.rule(), rule);
+    return selection != null && (versions.isEmpty() ? Selection.covers(selection.rule(), rule) : selection.coversUnderAnyLists(rule));
   }
 
   private static long keptFromMs(LaneCache cache) {
@@ -89,7 +97,8 @@ final class HeldEvents {
    * yet to come.
    */
   Optional<Slice> next(SiteState current, BooleanSupplier isTimeUp) {
-    if (current != state
+    Optional<UnaryOperator<Event>> anew = state.lists().answeringUnder(rule.stream(), versions);
+ if (current != state || anew.isEmpty()
         || !state.lists().canTest(rule.lists())
         || (archived != null && !state.lanes().contains(archived))) {
       return Optional.empty();
@@ -102,7 +111,7 @@ final class HeldEvents {
     for (boolean goesOn = true; goesOn && nextSeq < untilSeq; ) {
       Consumer<SavedBlock> take = block -> blocks.add(numbered(block));
       if (testsLists || archived != null) {
-        copyBlock(take, isTimeUp);
+        copyBlock(take, anew.get(), isTimeUp);
       } else {
         unpackBlock(take);
       }
@@ -132,7 +141,7 @@ final class HeldEvents {
   }
 
   /** Only the site's thread may look a value up in a list, so the answers are copied. */
-  private void copyBlock(Consumer<SavedBlock> take, BooleanSupplier isTimeUp) {
+  private void copyBlock(Consumer<SavedBlock> take, UnaryOperator<Event> anew, BooleanSupplier isTimeUp) {
     SavedBlock block = new SavedBlock(state.site());
     Projection needed = new Projection(columns);
     long firstSeq = nextSeq;
@@ -142,8 +151,7 @@ final class HeldEvents {
         untilSeq,
         saved -> {
           // The rule may test lists in ways that the site's streams have no hidden column for.
-          Event row =
-              archived != null
+          Event row = !versions.isEmpty() ? anew.apply(saved.event()) : archived != null
                   ? saved.event()
                   : state.lists().answeringRow(rule.stream(), saved.seq(), saved.event());
           block.add(

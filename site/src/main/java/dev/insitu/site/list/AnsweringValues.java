@@ -1,4 +1,8 @@
 package dev.insitu.site.list;
+import dev.insitu.rules.TableSchema;
+import java.util.function.Function;
+import dev.insitu.protocol.list.TableRows;
+import dev.insitu.protocol.list.Change;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.ListTest;
@@ -14,16 +18,16 @@ import org.jspecify.annotations.Nullable;
  * is first read, so a rule pays for no other rule's list. Only the site's thread may read them.
  */
 final class AnsweringValues extends AbstractList<Value> implements RandomAccess {
-  private final SiteLists lists;
+  private final Function<String, Contents> lists;
   private final List<Schema.Column> columns;
-  private final long seq;
+  
   private final Event event;
   private @Nullable Value @Nullable [] answers;
 
-  AnsweringValues(SiteLists lists, Schema stream, long seq, Event event) {
+  AnsweringValues(Function<String, Contents> lists, Schema stream, Event event) {
     this.lists = lists;
     this.columns = stream.columns();
-    this.seq = seq;
+    
     this.event = event;
   }
 
@@ -37,17 +41,26 @@ final class AnsweringValues extends AbstractList<Value> implements RandomAccess 
     Value answer = answers[position];
     if (answer == null) {
       answer =
-          lists.answer(
-              test,
-              seq,
-              test.inner().isEmpty() ? event : new Event(event.time(), event.site(), this));
+          answer(test, lists.apply(test.list()), test.inner().isEmpty() ? event : new Event(event.time(), event.site(), this));
       answers[position] = answer;
     }
     return answer;
   }
 
-  @Override
-  public int size() {
+  private static Value answer(ListTest test, Contents contents, Event event) {
+    TableSchema table = test.table();
+    if (table == null) {
+      return test.answer(event, text -> contents.find(text, test.prefix()) != null);
+    }
+    return test.lookUp(
+        event,
+        key -> {
+          Change row = contents.find(key, test.prefix());
+          return row == null ? Value.ABSENT : TableRows.valueOf(row, table, test.field());
+        });
+  }
+
+  @Override public int size() {
     return columns.size();
   }
 }

@@ -1,4 +1,5 @@
 package dev.insitu.site.list;
+import java.util.Set;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -96,6 +97,16 @@ final class Contents {
   /** From the top down, with any unfinished copy. */
   List<Layer> layers() {
     return downwards().map(at -> at.layer).toList();
+  }
+
+  void addRunsTo(Set<SortedRun> runs) {
+    downwards().map(at -> at.layer).filter(SortedRun.class::isInstance).forEach(run -> runs.add((SortedRun) run));
+  }
+
+  /** It errs only toward false. */
+  @SuppressWarnings("ReferenceEquality") // Versions share what lies below their edits.
+  boolean hasRunsOf(Contents other) {
+    return this == other || (layer instanceof Edits && (below == other || (other.layer instanceof Edits && below == other.below)));
   }
 
   private Stream<Contents> downwards() {

@@ -1,4 +1,5 @@
 package dev.insitu.site.list;
+import dev.insitu.protocol.list.Changes;
 
 import dev.insitu.protocol.list.Change;
 import java.util.ArrayList;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Edits implements Layer {
   /** An edit, its entry and its place in the table, with an entry of a usual length. */
-  static final int BYTES_EACH = 128;
+  static final int BYTES_EACH = 168;
 
   /** {@code older} is the previous edit in the same bucket. */
   private record Edit(Change change, int number, long hash, @Nullable Edit older) {}
@@ -25,8 +26,10 @@ final class Edits implements Layer {
     volatile @Nullable Edit[] buckets = new Edit[1];
     final List<Change> changes = new ArrayList<>();
 
-    void add(Change change) {
-      changes.add(change);
+    /** One change of each entry, so that no listing has to sort them. */
+    final NavigableSet<Change> sorted = new TreeSet<>(Change.ORDER);
+
+    void add(Change change) { changes.add(change); sorted.add(change);
       if (2 * changes.size() <= buckets.length) {
         link(buckets, changes.size() - 1);
         return;
@@ -88,11 +91,17 @@ final class Edits implements Layer {
 
   @Override
   public Iterator<Change> changesFrom(byte[] entry) {
-    NavigableSet<Change> newest = new TreeSet<>(Change.ORDER);
-    for (int number = count - 1; number >= 0; number--) {
-      newest.add(table.changes.get(number));
-    }
-    return newest.tailSet(new Change(entry, true)).iterator();
+    @Nullable Change[] next = {table.sorted.ceiling(new Change(entry, true))};
+    return Changes.of(
+        () -> {
+          Change seen = null;
+          while (seen == null && next[0] != null) {
+            byte[] text = next[0].entry();
+            seen = find(text, text.length, EntryHash.of(text, text.length));
+            next[0] = table.sorted.higher(next[0]);
+          }
+          return seen;
+        });
   }
 
   @Override

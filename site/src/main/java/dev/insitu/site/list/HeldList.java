@@ -1,4 +1,5 @@
 package dev.insitu.site.list;
+import java.util.Set;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.UnknownFormatException;
@@ -308,12 +309,17 @@ final class HeldList {
     uses.subList(0, expired).clear();
   }
 
-  /**
-   * The layers of all versions. Each table of edits is there once for each version that shares it.
-   */
-  Stream<Layer> layers() {
-    return Stream.concat(
-            uses.stream().map(Use::contents), Stream.ofNullable(transfer).map(Transfer::contents))
-        .flatMap(contents -> contents.layers().stream());
+  /** Adds the runs of all versions. Most of those differ from the last only in their edits. */
+  void addRunsTo(Set<SortedRun> runs) {
+    Contents last = null;
+    for (Use use : uses) {
+      if (last == null || !use.contents().hasRunsOf(last)) {
+        last = use.contents();
+        last.addRunsTo(runs);
+      }
+    }
+    if (transfer != null) {
+      transfer.contents().addRunsTo(runs);
+    }
   }
 }

@@ -40,6 +40,12 @@ public final class ListKeeper {
   private static final int MOST_EDITS = 20_000;
 
   /**
+   * What a copy replaces is kept as long as its events. So one of a long list waits until the edits
+   * take more memory than it will.
+   */
+  private static final int ENTRIES_AN_EDIT = 50;
+
+  /**
    * A copy drops the transfer that is under way, so it waits until that has stood still for so
    * long.
    */
@@ -177,7 +183,7 @@ public final class ListKeeper {
     return nowMs - anchor.atMs()
             >= (list.isFilled() && bytes < SMALL_BYTES ? SMALL_COPY_EVERY_MS : keptMs / 2)
         || layers.size() > MOST_LAYERS
-        || Math.max(edits, list.expiries.edits()) > MOST_EDITS;
+        || Math.max(edits, list.expiries.edits()) > Math.max(MOST_EDITS, list.latest().contents().mostEntries() / ENTRIES_AN_EDIT);
   }
 
   private void beginCopy(HeldList list, long nowMs) {

@@ -1,4 +1,8 @@
 package dev.insitu.site.list;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -105,17 +109,47 @@ public final class SiteLists {
 
   /** The event with this number, whose hidden columns are worked out when they are first read. */
   public Event answering(Schema stream, long seq, Event event) {
-    return new Event(event.time(), event.site(), new AnsweringValues(this, stream, seq, event));
+    return answering(stream, list -> contentsAt(list, seq), event);
   }
 
   /** The same for a row, which may be of a join. */
   public Event answeringRow(Schema rows, long seq, Event row) {
+    return answeringRow(rows, list -> contentsAt(list, seq), row);
+  }
+
+  /**
+   * The same for any event, under these versions or the next that the site has had. It is empty
+   * while one of them has yet to come.
+   */
+  public Optional<UnaryOperator<Event>> answeringUnder(Schema rows, Map<String, ListVersion> versions) {
+    Map<String, Contents> chosen = new HashMap<>();
+    for (Map.Entry<String, ListVersion> wanted : versions.entrySet()) {
+      Optional<Contents> held =
+          wanted.getValue().getNumber() == 0
+              ? Optional.of(Contents.EMPTY)
+              : named(wanted.getKey()).uses().stream()
+                  .filter(use -> use.version().getChangedMs() >= wanted.getValue().getChangedMs())
+                  .findFirst()
+                  .map(HeldList.Use::tested);
+      if (held.isEmpty()) {
+        return Optional.empty();
+      }
+      chosen.put(wanted.getKey(), held.get());
+    }
+    return Optional.of(row -> answeringRow(rows, list -> chosen.getOrDefault(list, Contents.EMPTY), row));
+  }
+
+  private static Event answering(Schema stream, Function<String, Contents> lists, Event event) {
+    return new Event(event.time(), event.site(), new AnsweringValues(lists, stream, event));
+  }
+
+  private static Event answeringRow(Schema rows, Function<String, Contents> lists, Event row) {
     Join join = rows.join();
     if (join == null) {
-      return answering(rows, seq, row);
+      return answering(rows, lists, row);
     }
     Schema source = join.sourceOf(row).orElseThrow();
-    return rows.rowOf(source.name(), answering(source, seq, join.eventOf(source, row)));
+    return rows.rowOf(source.name(), answering(source, lists, join.eventOf(source, row)));
   }
 
   /**
@@ -125,20 +159,9 @@ public final class SiteLists {
     return versions(name).stream().limit(1).anyMatch(first -> first.seq() == 0);
   }
 
-  /** The value of an event's hidden column. */
-  Value answer(ListTest test, long seq, Event event) {
-    HeldList list = filled.contains(test.list()) ? lists.get(test.list()) : null;
-    Contents contents = list == null ? Contents.EMPTY : list.at(seq);
-    TableSchema table = test.table();
-    if (table == null) {
-      return test.answer(event, text -> contents.find(text, test.prefix()) != null);
-    }
-    return test.lookUp(
-        event,
-        key -> {
-          Change row = contents.find(key, test.prefix());
-          return row == null ? Value.ABSENT : TableRows.valueOf(row, table, test.field());
-        });
+  private Contents contentsAt(String name, long seq) {
+    HeldList list = filled.contains(name) ? lists.get(name) : null;
+    return list == null ? Contents.EMPTY : list.at(seq);
   }
 
   /**
@@ -366,11 +389,9 @@ public final class SiteLists {
   }
 
   private Stream<SortedRun> runs() {
-    return lists.values().stream()
-        .flatMap(HeldList::layers)
-        .filter(SortedRun.class::isInstance)
-        .map(SortedRun.class::cast)
-        .distinct();
+    Set<SortedRun> runs = new HashSet<>();
+    lists.values().forEach(list -> list.addRunsTo(runs));
+    return runs.stream();
   }
 
   private void recount() {

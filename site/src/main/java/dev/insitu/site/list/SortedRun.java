@@ -1,4 +1,6 @@
 package dev.insitu.site.list;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
@@ -17,24 +19,21 @@ import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorted changes that lie on the member's pages. The heap holds a Bloom filter and the first entry
- * of each block, which is about 2 bytes for each change. A lookup that passes the filter reads one
+ * Sorted changes that lie on the member's pages. Memory holds a Bloom filter and the first entry of each block, which is 2 or 3 bytes for each change. A lookup that passes the filter reads one
  * block.
  */
 final class SortedRun implements Layer {
   /** With five bits in one word, about one absent entry in a hundred passes. */
   private static final int FILTER_BITS = 12;
 
-  private final PagedLog pages;
-  private final long[] filter;
+  /** A member holds several runs of a long list, so their filters lie outside its heap. */
+ private static final int MOST_HEAP_WORDS = 1 << 17;
+
+ private final PagedLog pages;
+  private final LongBuffer filter;
   private final BitSet lengths = new BitSet();
 
-  // For each block.
-  private byte[] firstEntries = {};
-  private int firstEntryBytes;
-  private final IntArrayList firstEntryEnds = new IntArrayList();
-  private final LongArrayList positions = new LongArrayList();
-  private final IntArrayList blockBytes = new IntArrayList();
+  private final BlockIndex blocks = new BlockIndex();
 
   final long id;
   final ListVersion floor;
@@ -52,7 +51,8 @@ final class SortedRun implements Layer {
     this.id = run.getId();
     this.floor = run.getFloor();
     this.firstPosition = pages.end();
-    this.filter = new long[Math.toIntExact(1 + run.getChanges() * FILTER_BITS / Long.SIZE)];
+    int words = Math.toIntExact(1 + run.getChanges() * FILTER_BITS / Long.SIZE);
+    this.filter = words <= MOST_HEAP_WORDS ? LongBuffer.allocate(words) : pages.allocate(words * Long.BYTES).order(ByteOrder.nativeOrder()).asLongBuffer();
   }
 
   int pieces() {
@@ -73,9 +73,7 @@ final class SortedRun implements Layer {
   }
 
   long heldBytes() {
-    return (long) Long.BYTES * filter.length
-        + firstEntries.length
-        + 16L * positions.elements().length;
+    return (filter.isDirect() ? 0 : (long) Long.BYTES * filter.capacity()) + blocks.heldBytes();
   }
 
   /** Takes the piece if it is this run's next, and tells whether it was. */
@@ -85,52 +83,45 @@ final class SortedRun implements Layer {
     }
     byte[] changes = piece.getChanges().toByteArray();
     long position = pages.append(changes);
-    for (ChangeReader reader = new ChangeReader(changes); reader.position() < changes.length; ) {
+    ChangeReader reader = new ChangeReader(changes);
+    for (int read = 0; reader.position() < changes.length; ) {
       int start = reader.position();
-      for (int i = 0; i < ChangeWriter.BLOCK_CHANGES && reader.advance(); i++) {
-        if (i == 0) {
-          firstEntries = ByteArrays.grow(firstEntries, firstEntryBytes + reader.length());
-          System.arraycopy(reader.buffer(), 0, firstEntries, firstEntryBytes, reader.length());
-          firstEntryBytes += reader.length();
-          firstEntryEnds.add(firstEntryBytes);
-        }
+      byte[] first = null;
+      do {
+        reader.advance();
+        first = first != null ? first : Arrays.copyOf(reader.buffer(), reader.length());
         long hash = EntryHash.of(reader.buffer(), reader.length());
-        filter[wordOf(hash)] |= bitsOf(hash);
+        filter.put(wordOf(hash), filter.get(wordOf(hash)) | bitsOf(hash));
         lengths.set(reader.length());
         size++;
-      }
-      positions.add(position + start);
-      blockBytes.add(reader.position() - start);
+      } while (!reader.endsBlock(++read));
+      blocks.add(first, position + start, reader.position() - start);
     }
     pieces++;
     bytes += changes.length;
     complete = piece.getLast();
     if (complete) {
-      firstEntries = ByteArrays.trim(firstEntries, firstEntryBytes);
-      firstEntryEnds.trim();
-      positions.trim();
-      blockBytes.trim();
+      blocks.finish();
     }
     return true;
   }
 
   @Override
   public @Nullable Change find(byte[] text, int length, long hash) {
-    if (!lengths.get(length) || (~filter[wordOf(hash)] & bitsOf(hash)) != 0) {
+    if (!lengths.get(length) || (~filter.get(wordOf(hash)) & bitsOf(hash)) != 0) {
       return null;
     }
-    ChangeReader reader = new ChangeReader(block(blockOf(text, length)));
-    return reader.seek(text, length) ? reader.change() : null;
+    return ChangeReader.find(block(blocks.blockOf(text, length)), text, length);
   }
 
   @Override
   public Iterator<Change> changesFrom(byte[] entry) {
-    int[] next = {blockOf(entry, entry.length)};
-    return Changes.ofPieces(() -> next[0] < positions.size() ? block(next[0]++) : null);
+    int[] next = {blocks.blockOf(entry, entry.length)};
+    return Changes.ofPieces(() -> next[0] < blocks.size() ? block(next[0]++) : null);
   }
 
   private int wordOf(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * filter.length >>> Integer.SIZE);
+    return (int) ((hash >>> Integer.SIZE) * filter.capacity() >>> Integer.SIZE);
   }
 
   private static long bitsOf(long hash) {
@@ -142,27 +133,6 @@ final class SortedRun implements Layer {
   }
 
   private byte[] block(int block) {
-    return pages.read(positions.getLong(block), blockBytes.getInt(block));
-  }
-
-  /** The last block that begins at or before the text, or else the first. */
-  private int blockOf(byte[] text, int length) {
-    int low = 0;
-    for (int high = positions.size() - 1; low < high; ) {
-      int middle = (low + high + 1) >>> 1;
-      if (Arrays.compareUnsigned(
-              firstEntries,
-              firstEntryEnds.getInt(middle - 1),
-              firstEntryEnds.getInt(middle),
-              text,
-              0,
-              length)
-          <= 0) {
-        low = middle;
-      } else {
-        high = middle - 1;
-      }
-    }
-    return low;
+    return pages.read(blocks.position(block), blocks.bytes(block));
   }
 }

@@ -472,13 +472,13 @@ public final class EventStore {
   public void scanBlocks(
       Schema stream, BitSet columns, long fromSeq, long untilSeq, Predicate<SavedBlock> visitor) {
     SavedBlock block = new SavedBlock(site);
-    PackedEvents rows = new PackedEvents(site, stream.columns().size(), 0);
+    PackedScan packing = null;
     for (int i = batchOf(fromSeq); i < batches.size() && firstSeqs.getLong(i) < untilSeq; i++) {
       Stored stored = batches.get(i);
       boolean asSaved =
           stream.join() == null
               && stored.version().isCurrent()
-              && stored.version().schema.columns().size() == rows.columns();
+              && stored.version().width() == stream.columns().size();
       int row = (int) Math.max(0, fromSeq - stored.firstSeq());
       int endRow =
           stream.reads(stored.stream())
@@ -495,8 +495,8 @@ public final class EventStore {
         int untilRow = (int) Math.min(endRow, row + room);
         long seq = stored.firstSeq() + row;
         if (asSaved) {
-          load(stored).unpack(body, row, untilRow, columns, rows);
-          block.addNew(rows, seq, stored.savedAtMs());
+          packing = packing != null ? packing : PackedScan.of(site, stored.version(), columns, lists);
+ load(stored).unpack(body, row, untilRow, packing.columns(), packing.rows()); block.addNew(packing.rows(), packing.hidden(), seq, stored.savedAtMs());
         } else {
           for (Event event : read(stored, row, untilRow)) {
             block.add(

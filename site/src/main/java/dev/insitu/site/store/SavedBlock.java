@@ -1,4 +1,5 @@
 package dev.insitu.site.store;
+import java.util.function.BiFunction;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.Numeral;
@@ -21,12 +22,13 @@ public final class SavedBlock implements EventBlock {
   private final long[] timesMs = new long[MOST_ROWS];
   private final @Nullable Event[] events = new Event[MOST_ROWS];
   private @Nullable PackedEvents packed;
+ private PackedScan.@Nullable Hidden hidden;
   private int size;
   private long ordinary;
   private long oldestMs = Time.MAX_TIME;
   private long newestMs = Time.MIN_TIME;
 
-  public SavedBlock(String site) {
+    public SavedBlock(String site) {
     this.site = site;
   }
 
@@ -36,10 +38,9 @@ public final class SavedBlock implements EventBlock {
   }
 
   /** Takes the rows that have been added to these events since the last call. */
-  void addNew(PackedEvents rows, long firstSeq, long atMs) {
-    packed = rows;
+  void addNew(PackedEvents rows, PackedScan.@Nullable Hidden lacked, long firstSeq, long atMs) { packed = rows; hidden = lacked; boolean mayBeOrdinary = lacked == null || lacked.areOrdinary();
     for (long seq = firstSeq; size < rows.size(); seq++) {
-      ordinary |= rows.isOrdinary(size) ? 1L << size : 0;
+      ordinary |= mayBeOrdinary && rows.isOrdinary(size) ? 1L << size : 0;
       add(seq, atMs, rows.timeMs(size));
     }
   }
@@ -62,8 +63,7 @@ public final class SavedBlock implements EventBlock {
       packed.clear();
     }
     Arrays.fill(events, 0, size, null);
-    packed = null;
-    size = 0;
+    packed = null; hidden = null; size = 0;
     ordinary = 0;
     oldestMs = Time.MAX_TIME;
     newestMs = Time.MIN_TIME;
@@ -128,7 +128,10 @@ public final class SavedBlock implements EventBlock {
 
   /** As {@link PackedEvents#code}, but an event that is an object has none. */
   public long code(int row, int column) {
-    return packed == null ? Numeral.NO_CODE : packed.code(row, column);
+    return packed == null || packedAs(column) < 0 ? Numeral.NO_CODE : packed.code(row, packedAs(column)); }
+
+  private int packedAs(int column) {
+    return hidden == null ? column : hidden.packedAs()[column];
   }
 
   @Override
@@ -140,15 +143,15 @@ public final class SavedBlock implements EventBlock {
   public Event event(int row) {
     Event event = events[row];
     if (event == null) {
-      event = Objects.requireNonNull(packed).get(row);
-      events[row] = event;
-    }
+      PackedEvents rows = Objects.requireNonNull(packed);
+ event = hidden == null ? rows.get(row) : hidden.event(rows, row, seqs[row], site);
+ events[row] = event; }
     return event;
   }
 
   @Override
   public double chance(int row, int column) {
-    return packed != null ? packed.chance(row, column) : chanceIn(event(row).value(column));
+    return packed != null ? packed.chance(row, packedAs(column)) : chanceIn(event(row).value(column));
   }
 
   private static double chanceIn(Value value) {
@@ -157,11 +160,11 @@ public final class SavedBlock implements EventBlock {
 
   @Override
   public boolean hasNumber(int row, int column) {
-    return packed != null && packed.hasNumber(row, column);
+    return packed != null && (packedAs(column) < 0 ? event(row).value(column) instanceof Value.Int : packed.hasNumber(row, packedAs(column)));
   }
 
   @Override
   public long number(int row, int column) {
-    return Objects.requireNonNull(packed).number(row, column);
+    return packedAs(column) < 0 ? ((Value.Int) event(row).value(column)).number() : Objects.requireNonNull(packed).number(row, packedAs(column));
   }
 }

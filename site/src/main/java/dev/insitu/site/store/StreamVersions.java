@@ -44,7 +44,7 @@ public final class StreamVersions {
       allColumns.set(0, schema.columns().size());
     }
 
-    /** Whether rules see its events as they were saved. */
+    /** Whether rules see its events as they were saved, but for any hidden columns. */
     boolean isCurrent() {
       return isCurrent;
     }
@@ -52,6 +52,11 @@ public final class StreamVersions {
     /** The current stream, if that has hidden columns. */
     @Nullable Schema withTests() {
       return withTests;
+    }
+
+    /** How many columns rules see, if it is current. */
+    int width() {
+      return (withTests == null ? schema : withTests).columns().size();
     }
 
     /** The columns that were saved, and those that {@link KeptFields} fill. */
@@ -82,7 +87,7 @@ public final class StreamVersions {
       }
       toCurrent = SchemaEvolution.projection(shown, wanted);
       withTests = wanted.version() < wanted.columns().size() ? wanted : null;
-      isCurrent = withTests == null && Arrays.equals(encode(schema), encode(wanted));
+      isCurrent = Arrays.equals(encode(schema), encode(wanted.declared()));
       fixedBytes = VALUE_BYTES * Math.max(schema.columns().size(), wanted.columns().size());
       for (Schema.Column column : wanted.columns()) {
         if (column.whenMissing() instanceof Value.Text text && schema.indexOf(column.name()) < 0) {

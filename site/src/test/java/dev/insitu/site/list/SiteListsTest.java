@@ -1,4 +1,5 @@
 package dev.insitu.site.list;
+import dev.insitu.rules.Schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -356,8 +357,8 @@ class SiteListsTest {
   }
 
   private static boolean passes(SiteLists lists, ListTest test, long seq, String text) {
-    return lists
-        .answer(test, seq, new Event(0, "s", List.of(new Value.Text(text))))
-        .equals(new Value.Int(1));
+    Schema stream = new Schema("s", List.of(new Schema.Column("text", Schema.Type.TEXT), Schema.Column.hidden("test", test)));
+    Event event = new Event(0, "s", List.of(new Value.Text(text)));
+    return lists.answering(stream, seq, event).value(1).equals(new Value.Int(1));
   }
 }

@@ -1,0 +1,147 @@
+package dev.insitu.benchmarks.micro;
+import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.server.site.ScratchPages;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.host.Folders;
+import dev.insitu.rules.Value;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
+import org.openjdk.jmh.annotations.Benchmark;
+import org.openjdk.jmh.annotations.BenchmarkMode;
+import java.nio.file.Path;
+import dev.insitu.rules.Schema;
+import java.nio.file.Files;
+import dev.insitu.rules.Event;
+import org.openjdk.jmh.annotations.Fork;
+import java.util.stream.IntStream;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import dev.insitu.site.list.SiteLists;
+import java.util.Iterator;
+import java.util.ArrayList;
+import dev.insitu.protocol.proto.ListPiece;
+import java.util.List;
+import dev.insitu.rules.Script;
+import java.io.IOException;
+import org.openjdk.jmh.annotations.Measurement;
+import dev.insitu.protocol.list.TableRows;
+import org.openjdk.jmh.annotations.Warmup;
+import java.util.SplittableRandom;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.site.store.SharedPagedLog;
+import dev.insitu.protocol.proto.ListRun;
+import java.util.concurrent.TimeUnit;
+import dev.insitu.protocol.proto.ListAnchors;
+
+import dev.insitu.protocol.list.Change;
+import org.openjdk.jmh.annotations.Scope;
+import org.openjdk.jmh.annotations.State;
+import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.TearDown;
+
+/** What a site pays to look an event up in a table of 10 million rows, on a member's own pages. */
+@State(Scope.Thread)
+@BenchmarkMode(Mode.AverageTime)
+@Fork(1)
+@Warmup(iterations = 3, time = 1)
+@Measurement(iterations = 5, time = 1)
+@OutputTimeUnit(TimeUnit.NANOSECONDS)
+public class LookupBenchmark {
+  private static final int ROWS = 10_000_000;
+  private static final int EVENTS = 500_000;
+  private static final Script SCRIPT =
+      Script.parse(
+          """
+          CREATE STREAM calls (caller TEXT);
+          CREATE TABLE subs (msisdn TEXT PRIMARY KEY, cap DECIMAL(10, 2), segment TEXT);
+          CREATE RULE r ON calls WITHIN 1 HOUR
+          HAVING SUM(LOOKUP(subs.cap, caller) + LOOKUP_PREFIX(subs.cap, caller)) > 1;
+          """);
+  private static final List<String> SEGMENTS = List.of("prepaid", "consumer", "business", "m2m");
+
+  /** Whether every row has a limit of its own, or one of twenty. */
+  @Param({"true", "false"})
+  public boolean distinct;
+
+  /** Whether the callers are in the table. All of its rows are equally likely. */
+  @Param({"true", "false"})
+  public boolean present;
+
+  private final Schema stream = SCRIPT.catalogStreams().get(0);
+  private final List<Event> events = new ArrayList<>();
+  private Path folder;
+  private ScratchPages pages;
+  private SiteLists lists;
+
+  @Setup
+  public void fill() throws IOException {
+    folder = Files.createTempDirectory("insitu-lookups");
+    pages = ScratchPages.mapped(folder, 4 << 20);
+    lists = new SiteLists(new SharedPagedLog(pages));
+    lists.noteIndex(0);
+    lists.beginAt(ListAnchors.getDefaultInstance(), 0, 0);
+    lists.setFilled(List.of("subs"));
+    SplittableRandom random = new SplittableRandom(1);
+    Iterator<Change> rows = IntStream.range(0, ROWS).mapToObj(row -> row(row, random)).iterator();
+    ListUpdate.Builder update = ListUpdate.newBuilder().setList("subs");
+    long bytes = 0;
+    for (int number = 0; rows.hasNext(); number++) {
+      ListPiece.Builder piece =
+          ListPiece.newBuilder()
+              .setRun(ListRun.newBuilder().setId(2).setChanges(ROWS))
+              .setNumber(number)
+              .setChanges(ChangeWriter.piece(rows, ChangeWriter.PIECE_BYTES));
+      bytes += piece.getChanges().size();
+      lists.apply(number, update.setPiece(piece.setLast(!rows.hasNext())).build(), 0, 0);
+    }
+    ListEdits.Builder end =
+        ListEdits.newBuilder().setRun(2).setTo(ListVersion.newBuilder().setNumber(1)).setComplete(true);
+    lists.apply(ROWS, update.setEdits(end).build(), 0, 0);
+    System.out.printf("%.1f bytes a row, and %d MB of heap%n", (double) bytes / ROWS, lists.heldBytes() / 1_000_000);
+    while (events.size() < EVENTS) {
+      Value caller = new Value.Text(phone(random.nextInt(ROWS), present));
+      events.add(new Event(0, "s0", List.of(caller, Value.ABSENT, Value.ABSENT)));
+    }
+  }
+
+  private Change row(int row, SplittableRandom random) {
+    long cents = distinct ? random.nextInt(1_000_000) : 5_000L * random.nextInt(1, 21);
+    return TableRows.of(
+        SCRIPT.tables().get(0),
+        List.of(new Value.Text(phone(row, true)), new Value.Int(cents), new Value.Text(SEGMENTS.get(random.nextInt(SEGMENTS.size())))));
+  }
+
+  private static String phone(int row, boolean isListed) {
+    return "+385" + (900_000_000 + 9 * row + (isListed ? row % 7 : 8));
+  }
+
+  @TearDown
+  public void close() throws IOException {
+    pages.close();
+    Folders.delete(folder);
+  }
+
+  @Benchmark
+  @OperationsPerInvocation(EVENTS)
+  public int exact() {
+    return found(1);
+  }
+
+  @Benchmark
+  @OperationsPerInvocation(EVENTS)
+  public int prefix() {
+    return found(2);
+  }
+
+  private int found(int column) {
+    int found = 0;
+    for (Event event : events) {
+      found += lists.answering(stream, 0, event).value(column) instanceof Value.Int ? 1 : 0;
+    }
+    if (found != (present ? EVENTS : 0)) {
+      throw new IllegalStateException(found + " were found");
+    }
+    return found;
+  }
+}
