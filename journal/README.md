@@ -86,7 +86,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Bytes for rules that nobody tuned for](rules-that-nobody-tuned-for.md), and why a pair does not share its caller's lane.
 - [Comparing steps across sites](comparing-steps-across-sites.md), by the ranges of each site's numbers.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
-- [Lists](lists.md), [several streams](several-streams.md), [windows of days](windows-of-days.md), [rules with `SETTLE`](settle.md) and [two uncertain steps](two-uncertain-steps.md).
+- [Lists](lists.md), [tables](tables.md), [several streams](several-streams.md), [windows of days](windows-of-days.md), [rules with `SETTLE`](settle.md) and [two uncertain steps](two-uncertain-steps.md).
 - [A stricter version of a long rule](inherited-claims.md), which copies claims instead of reading the archive.
 - [A site under many long rules](many-long-rules.md), and what its archives cost.
 

@@ -28,7 +28,8 @@ class OfflineCommandsTest {
         "roaming",
         "hot_ranges",
         "takeovers",
-        "habits"
+        "habits",
+        "carrier"
       })
   void theExamplesPassTheirTests(String name) {
     Run run = insitu("rules", "test", EXAMPLES.resolve(name + ".test.yaml"));

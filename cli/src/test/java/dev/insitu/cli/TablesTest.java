@@ -121,14 +121,24 @@ class TablesTest {
   @Test
   @Order(3)
   void aBacktestUsesTheRowsOfEachEventsTimeOrElseTodays() throws Exception {
-    Path rule = cluster.file("tried.sql", "CREATE RULE tried ON calls PARTITION BY caller WITHIN 1 HOUR HAVING SUM(charge - LOOKUP(subs.cap, caller)) > 0 SETTLE 0 SECONDS QUIET 1 HOUR");
+    Path rule =
+        cluster.file(
+            "tried.sql",
+            "CREATE RULE tried ON calls PARTITION BY caller WITHIN 1 HOUR HAVING SUM(charge - LOOKUP(subs.cap, caller)) > 0 SETTLE 0 SECONDS QUIET 1 HOUR");
     cluster.run("tables", "set", "subs", "+3", "cap=5");
 
-    assertThat(cluster.run("rules", "backtest", rule, "--json").json().findValuesAsText("key")).doesNotContain("+3");
-    assertThat(cluster.run("rules", "backtest", rule, "--json", "--current-lists").json().findValuesAsText("key")).containsOnly("+3");
+    assertThat(cluster.run("rules", "backtest", rule, "--json").json().findValuesAsText("key"))
+        .doesNotContain("+3");
+    assertThat(
+            cluster
+                .run("rules", "backtest", rule, "--json", "--current-lists")
+                .json()
+                .findValuesAsText("key"))
+        .containsOnly("+3");
   }
 
-  @Test @Order(3)
+  @Test
+  @Order(3)
   void badInputIsRefusedAndChangesNothing() throws Exception {
     List<String> before = rows("subs");
     String many =

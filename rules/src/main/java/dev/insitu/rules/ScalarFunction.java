@@ -41,7 +41,17 @@ public enum ScalarFunction {
   ESCAPED_LIKE("(%s LIKE %s ESCAPE '!')", 200),
 
   /** Not in the language: the value for this key among those that {@link ListTest} has packed. */
-  PICK("(%s PICKS FROM %s)", 1_000);
+  PICK("(%s PICKS FROM %s)", 1_000),
+
+  /**
+   * Not in the language: an amount over a bound, in {@link #WHOLE_SHARE}s and rounded up. It is a
+   * whole if the bound is not above 0. Only a filter has it, so its text is for people alone.
+   */
+  SHARE(
+      "each event's share of its own bound, in ten-thousandths, or all if it has no bound above 0",
+      10);
+
+  public static final long WHOLE_SHARE = 10_000;
 
   final String format;
 
@@ -79,6 +89,7 @@ public enum ScalarFunction {
       case AMONG -> new Value.Int(ListTest.isAmong(text(first), text(last)) ? 1 : 0);
       case PICK ->
           ListTest.unpack(text(last)).getOrDefault(TableSchema.entryOf(first), Value.ABSENT);
+      case SHARE -> share(first, last);
       case LIKE -> new Value.Int(isLike(text(first), text(last).split("%", -1)) ? 1 : 0);
       case ESCAPED_LIKE -> new Value.Int(isLike(text(first), piecesOf(text(last))) ? 1 : 0);
       case HOUR, DAYOFWEEK, MONTH ->
@@ -97,6 +108,16 @@ public enum ScalarFunction {
     Value skipped = Numbers.add(second, new Value.Int(1), -1);
     String head = left(text, Numbers.add(skipped, third, 1));
     return new Value.Text(head.substring(left(head, skipped).length()));
+  }
+
+  private static Value share(Value amount, Value bound) {
+    if (Numbers.signum(bound) <= 0) {
+      return new Value.Int(WHOLE_SHARE);
+    }
+    Value scaled = Numbers.multiply(amount, new Value.Int(WHOLE_SHARE));
+    return scaled instanceof Value.Int top && top.number() >= 0 && bound instanceof Value.Int bottom
+        ? new Value.Int(-Math.floorDiv(-top.number(), bottom.number()))
+        : Numbers.of(Numbers.ceiling(Numbers.divide(scaled, bound)));
   }
 
   private static int startOfLast(String text, Value count) {

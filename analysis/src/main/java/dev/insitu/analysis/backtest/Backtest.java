@@ -282,7 +282,8 @@ public final class Backtest {
         .setUntilHash(untilHash)
         .setFirstMs(spec.firstMs())
         .setLastMs(spec.untilMs())
-        .setSavedByMs(spec.asOfMs()).putAllLists(spec.lists())
+        .setSavedByMs(spec.asOfMs())
+        .putAllLists(spec.lists())
         .setMostBytes(mostBytes);
   }
 

@@ -1,15 +1,14 @@
 package dev.insitu.analysis.backtest;
-import dev.insitu.protocol.proto.ListVersion;
-import java.util.Map;
 
 import dev.insitu.alertlog.LostEvents;
+import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import java.util.BitSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
@@ -21,7 +20,12 @@ import java.util.stream.Collectors;
  * @param lists the versions that stand in for those of the events' own times, unless it is empty
  */
 public record BacktestSpec(
-    Rule rule, long sinceMs, long untilMs, long asOfMs, LostEvents lost, Map<String, ListVersion> lists) {
+    Rule rule,
+    long sinceMs,
+    long untilMs,
+    long asOfMs,
+    LostEvents lost,
+    Map<String, ListVersion> lists) {
   /** The time of the earliest event that any of its windows can hold. */
   long firstMs() {
     return rule.firstMs(sinceMs);

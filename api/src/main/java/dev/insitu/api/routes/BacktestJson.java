@@ -1,14 +1,14 @@
 package dev.insitu.api.routes;
-import dev.insitu.protocol.proto.ListVersion;
-import java.util.Map;
-import java.util.TreeMap;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.analysis.backtest.BacktestReport;
 import dev.insitu.analysis.backtest.BacktestSpec;
 import dev.insitu.ingest.Json;
+import dev.insitu.protocol.proto.ListVersion;
 import java.io.IOException;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Renders the status of a backtest. */
 final class BacktestJson {

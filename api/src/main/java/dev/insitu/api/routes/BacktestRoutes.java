@@ -1,7 +1,4 @@
 package dev.insitu.api.routes;
-import dev.insitu.protocol.proto.ListVersion;
-import java.util.HashMap;
-import dev.insitu.protocol.cluster.FeatureLevel;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.analysis.backtest.BacktestSpec;
@@ -10,7 +7,10 @@ import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
 import dev.insitu.ingest.Json;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Rule;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -36,7 +36,8 @@ final class BacktestRoutes {
 
   List<Route> routes() {
     return List.of(
-        new Route("PUT", PATH, Route.Access.READ, this::put).withQuery("since", "until", "seconds", "lists"),
+        new Route("PUT", PATH, Route.Access.READ, this::put)
+            .withQuery("since", "until", "seconds", "lists"),
         new Route("GET", PATH, Route.Access.READ, this::get),
         new Route("DELETE", PATH, Route.Access.READ, this::cancel),
         new Route("GET", PATH + "/alerts", Route.Access.READ, this::alerts)
@@ -54,7 +55,11 @@ final class BacktestRoutes {
     }
     return coordinator
         .catchUp()
-        .thenCompose(current -> wantsCurrentLists(request) ? coordinator.lists().all() : CompletableFuture.completedFuture(List.<ListsApi.Status>of()))
+        .thenCompose(
+            current ->
+                wantsCurrentLists(request)
+                    ? coordinator.lists().all()
+                    : CompletableFuture.completedFuture(List.<ListsApi.Status>of()))
         .thenApplyAsync(lists -> reply(id, start(id, request, seconds, lists)), parser);
   }
 
@@ -73,7 +78,8 @@ final class BacktestRoutes {
     for (ListsApi.Status list : lists) {
       if (rule.lists().contains(list.head().getName())) {
         if (!list.lost().isEmpty()) {
-          throw Problem.unavailable("the coordinators' log has lost changes of " + list.head().getName());
+          throw Problem.unavailable(
+              "the coordinators' log has lost changes of " + list.head().getName());
         }
         versions.put(list.head().getName(), list.head().getVersion());
       }
@@ -81,7 +87,8 @@ final class BacktestRoutes {
     return versions;
   }
 
-  private BacktestsApi.Status start(String id, Request request, long seconds, List<ListsApi.Status> lists) {
+  private BacktestsApi.Status start(
+      String id, Request request, long seconds, List<ListsApi.Status> lists) {
     Rule rule = RuleRoutes.parse(coordinator, request.body());
     coordinator.checkSites(rule);
     long nowMs = coordinator.backtests().nowMs();
@@ -96,7 +103,8 @@ final class BacktestRoutes {
     BacktestsApi.Status status = coordinator.backtests().start(id, spec, 1000 * seconds);
     BacktestSpec known = status.spec();
     if (!known.rule().text().equals(rule.text())
-        || known.lists().isEmpty() != spec.lists().isEmpty() || request.time("since", known.sinceMs()) != known.sinceMs()
+        || known.lists().isEmpty() != spec.lists().isEmpty()
+        || request.time("since", known.sinceMs()) != known.sinceMs()
         || Math.min(known.asOfMs(), request.time("until", known.untilMs())) != known.untilMs()) {
       throw Problem.conflict("the backtest " + id + " is of another rule or span; choose a new id");
     }

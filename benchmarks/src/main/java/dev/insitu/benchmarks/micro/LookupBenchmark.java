@@ -1,44 +1,44 @@
 package dev.insitu.benchmarks.micro;
-import dev.insitu.protocol.list.ChangeWriter;
-import dev.insitu.server.site.ScratchPages;
-import dev.insitu.protocol.proto.ListUpdate;
-import dev.insitu.protocol.proto.ListEdits;
+
 import dev.insitu.host.Folders;
+import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.list.TableRows;
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListPiece;
+import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
-import org.openjdk.jmh.annotations.OutputTimeUnit;
+import dev.insitu.server.site.ScratchPages;
+import dev.insitu.site.list.SiteLists;
+import dev.insitu.site.store.SharedPagedLog;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
-import java.nio.file.Path;
-import dev.insitu.rules.Schema;
-import java.nio.file.Files;
-import dev.insitu.rules.Event;
 import org.openjdk.jmh.annotations.Fork;
-import java.util.stream.IntStream;
-import org.openjdk.jmh.annotations.OperationsPerInvocation;
-import dev.insitu.site.list.SiteLists;
-import java.util.Iterator;
-import java.util.ArrayList;
-import dev.insitu.protocol.proto.ListPiece;
-import java.util.List;
-import dev.insitu.rules.Script;
-import java.io.IOException;
 import org.openjdk.jmh.annotations.Measurement;
-import dev.insitu.protocol.list.TableRows;
-import org.openjdk.jmh.annotations.Warmup;
-import java.util.SplittableRandom;
-import dev.insitu.protocol.proto.ListVersion;
-import dev.insitu.site.store.SharedPagedLog;
-import dev.insitu.protocol.proto.ListRun;
-import java.util.concurrent.TimeUnit;
-import dev.insitu.protocol.proto.ListAnchors;
-
-import dev.insitu.protocol.list.Change;
-import org.openjdk.jmh.annotations.Scope;
-import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.Mode;
+import org.openjdk.jmh.annotations.OperationsPerInvocation;
+import org.openjdk.jmh.annotations.OutputTimeUnit;
 import org.openjdk.jmh.annotations.Param;
+import org.openjdk.jmh.annotations.Scope;
 import org.openjdk.jmh.annotations.Setup;
+import org.openjdk.jmh.annotations.State;
 import org.openjdk.jmh.annotations.TearDown;
+import org.openjdk.jmh.annotations.Warmup;
 
 /** What a site pays to look an event up in a table of 10 million rows, on a member's own pages. */
 @State(Scope.Thread)
@@ -96,9 +96,14 @@ public class LookupBenchmark {
       lists.apply(number, update.setPiece(piece.setLast(!rows.hasNext())).build(), 0, 0);
     }
     ListEdits.Builder end =
-        ListEdits.newBuilder().setRun(2).setTo(ListVersion.newBuilder().setNumber(1)).setComplete(true);
+        ListEdits.newBuilder()
+            .setRun(2)
+            .setTo(ListVersion.newBuilder().setNumber(1))
+            .setComplete(true);
     lists.apply(ROWS, update.setEdits(end).build(), 0, 0);
-    System.out.printf("%.1f bytes a row, and %d MB of heap%n", (double) bytes / ROWS, lists.heldBytes() / 1_000_000);
+    System.out.printf(
+        "%.1f bytes a row, and %d MB of heap%n",
+        (double) bytes / ROWS, lists.heldBytes() / 1_000_000);
     while (events.size() < EVENTS) {
       Value caller = new Value.Text(phone(random.nextInt(ROWS), present));
       events.add(new Event(0, "s0", List.of(caller, Value.ABSENT, Value.ABSENT)));
@@ -109,7 +114,10 @@ public class LookupBenchmark {
     long cents = distinct ? random.nextInt(1_000_000) : 5_000L * random.nextInt(1, 21);
     return TableRows.of(
         SCRIPT.tables().get(0),
-        List.of(new Value.Text(phone(row, true)), new Value.Int(cents), new Value.Text(SEGMENTS.get(random.nextInt(SEGMENTS.size())))));
+        List.of(
+            new Value.Text(phone(row, true)),
+            new Value.Int(cents),
+            new Value.Text(SEGMENTS.get(random.nextInt(SEGMENTS.size())))));
   }
 
   private static String phone(int row, boolean isListed) {

@@ -71,7 +71,13 @@ final class BacktestCommand implements Callable<Integer> {
     for (Rule rule : rules) {
       JsonNode outcome =
           new RemoteBacktest(
-                  coordinators, output, rule, range.addTo(Query.NONE).with("seconds", seconds).with("lists", currentLists ? "current" : null))
+                  coordinators,
+                  output,
+                  rule,
+                  range
+                      .addTo(Query.NONE)
+                      .with("seconds", seconds)
+                      .with("lists", currentLists ? "current" : null))
               .run(shown);
       output.result(outcome, () -> BacktestPrinter.print(output, outcome));
       allHaveResults &= outcome.has("result");

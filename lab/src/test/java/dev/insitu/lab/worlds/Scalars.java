@@ -54,7 +54,7 @@ final class Scalars {
       case DIVIDE -> ratio(top(x).multiply(bottom(y)), bottom(x).multiply(top(y)));
       case ABS -> ratio(top(x).abs(), bottom(x));
       case SQRT -> top(x).signum() < 0 ? Value.ABSENT : root(x);
-      case CEILING -> throw new AssertionError("no rule can name it");
+      case CEILING, SHARE -> throw new AssertionError("no rule can name it");
       case LEFT -> new Value.Text(text(x).replaceAll("^(.{0," + top(y) + "}).*", "$1"));
       case RIGHT, SUBSTRING, TRIM, REPLACE, CONCAT, E164 ->
           throw new AssertionError("no random rule has it");

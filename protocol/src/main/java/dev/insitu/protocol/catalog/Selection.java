@@ -78,7 +78,8 @@ public record Selection(Rule rule, Evaluator evaluator) {
     return (level.allows(FeatureLevel.V13)
             ? Lane.dealAlike(kept, other)
             : Lane.haveSameKeys(kept, other))
-        && new Projection(kept.columns()).covers(new Projection(other.columns())) && hasEvents(kept, other, level);
+        && new Projection(kept.columns()).covers(new Projection(other.columns()))
+        && hasEvents(kept, other, level);
   }
 
   /** Whether it keeps all that the other rule needs to ask its lists anew, whatever they hold. */
@@ -87,7 +88,10 @@ public record Selection(Rule rule, Evaluator evaluator) {
     BitSet needed = other.columns();
     needed.or(wanted.onlyLookedUp());
     wanted.lookups().forEach(lookup -> needed.clear(lookup.answer()));
-    boolean dependsOnLists = isOfAll(rule) ? rule.key().columns().intersects(answersOf(rule.lists(), test -> true)) : !rule.lists().isEmpty();
+    boolean dependsOnLists =
+        isOfAll(rule)
+            ? rule.key().columns().intersects(answersOf(rule.lists(), test -> true))
+            : !rule.lists().isEmpty();
     return !dependsOnLists
         && Lane.dealAlike(rule, other)
         && new Projection(rule.columns()).covers(new Projection(needed))
@@ -96,9 +100,8 @@ public record Selection(Rule rule, Evaluator evaluator) {
 
   private static boolean hasEvents(Rule kept, Rule other, FeatureLevel level) {
     return (Relevance.predicatesOf(other.body())
-                .allMatch(
-                    test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it)))
-            || (level.allows(FeatureLevel.V12) && Overlap.narrows(other, kept)));
+            .allMatch(test -> Relevance.predicatesOf(kept.body()).anyMatch(it -> implies(test, it)))
+        || (level.allows(FeatureLevel.V12) && Overlap.narrows(other, kept)));
   }
 
   /**

@@ -1,16 +1,16 @@
 package dev.insitu.protocol.list;
-import org.jspecify.annotations.Nullable;
 
 import dev.insitu.rules.ListEntries;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Steps through what a {@link ChangeWriter} wrote, without making an object for each change. */
 public final class ChangeReader {
   private static final byte[] NOTHING = {};
 
- private final byte[] bytes;
+  private final byte[] bytes;
   private final byte[] entry;
   private int position;
   private int length;
@@ -22,10 +22,11 @@ public final class ChangeReader {
   private int valuesAt = -1;
 
   public ChangeReader(byte[] bytes) {
- this(bytes, new byte[ListEntries.MOST_BYTES]); }
+    this(bytes, new byte[ListEntries.MOST_BYTES]);
+  }
 
- private ChangeReader(byte[] bytes, byte[] entry) {
- this.entry = entry;
+  private ChangeReader(byte[] bytes, byte[] entry) {
+    this.entry = entry;
     this.bytes = bytes;
   }
 
@@ -51,7 +52,8 @@ public final class ChangeReader {
 
   /** Moves past the next change, and returns where its entry is written. */
   private int pass() {
-    present = true; for (; bytes[position + 1] == 0; position += 2) {
+    present = true;
+    for (; bytes[position + 1] == 0; position += 2) {
       if (bytes[position] == ChangeWriter.REMOVAL) {
         present = false;
       } else {
@@ -60,10 +62,12 @@ public final class ChangeReader {
       }
     }
     int at = position;
- position += 2 + (bytes[at + 1] & 0xFF);
+    position += 2 + (bytes[at + 1] & 0xFF);
     valuesAt = -1;
     if (readsRows && present) {
-      passValues(); } return at;
+      passValues();
+    }
+    return at;
   }
 
   private void passValues() {
@@ -102,7 +106,12 @@ public final class ChangeReader {
    * there is one.
    */
   public boolean seek(byte[] text, int length) {
-    int order = -1; while (order < 0 && advance()) { order = Arrays.compareUnsigned(entry, 0, this.length, text, 0, length); } return order == 0; }
+    int order = -1;
+    while (order < 0 && advance()) {
+      order = Arrays.compareUnsigned(entry, 0, this.length, text, 0, length);
+    }
+    return order == 0;
+  }
 
   /**
    * In one block of sorted changes, the change of the first {@code length} bytes of a text. It
@@ -121,7 +130,9 @@ public final class ChangeReader {
           matched++;
         }
         if (matched == length) {
-          return end > length ? null : new Change(Arrays.copyOf(text, length), reader.present, reader.values());
+          return end > length
+              ? null
+              : new Change(Arrays.copyOf(text, length), reader.present, reader.values());
         } else if (matched < end && (block[own + matched] & 0xFF) > (text[matched] & 0xFF)) {
           return null;
         }

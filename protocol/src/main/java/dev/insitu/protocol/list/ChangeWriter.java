@@ -10,8 +10,8 @@ import java.util.Map;
 
 /**
  * Encodes changes. Each is the number of bytes that it shares with the one before, the number of
- * those that follow, and those bytes. A removal is preceded by two zeros. Every block of 64, or of 32 rows, can be
- * read by itself.
+ * those that follow, and those bytes. A removal is preceded by two zeros. Every block of 64, or of
+ * 32 rows, can be read by itself.
  *
  * <p>From a one and a zero on, and until a two and a zero, each entry is followed by its row's
  * values. An odd number there tells how far back the block has the same values. An even one tells
@@ -21,8 +21,8 @@ import java.util.Map;
 public final class ChangeWriter {
   public static final int BLOCK_CHANGES = 64;
 
- /** Rows are longer, and a lookup reads a whole block. */
- static final int BLOCK_ROWS = BLOCK_CHANGES / 2;
+  /** Rows are longer, and a lookup reads a whole block. */
+  static final int BLOCK_ROWS = BLOCK_CHANGES / 2;
 
   /**
    * A piece ends with the change that brings it to this. It takes a slow line a fraction of a beat.
@@ -62,7 +62,7 @@ public final class ChangeWriter {
   public void add(Change change) {
     byte[] entry = change.entry();
     boolean isRow = change.present() ? change.values().length > 0 : writesRows;
- boolean beginsBlock = count++ % (isRow ? BLOCK_ROWS : BLOCK_CHANGES) == 0;
+    boolean beginsBlock = count++ % (isRow ? BLOCK_ROWS : BLOCK_CHANGES) == 0;
     int differsAt = beginsBlock ? 0 : Arrays.mismatch(last, entry);
     // At least one byte follows, so that two zeros mean nothing else.
     int shared = differsAt < 0 ? entry.length - 1 : Math.min(differsAt, entry.length - 1);

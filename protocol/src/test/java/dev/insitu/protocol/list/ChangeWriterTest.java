@@ -1,5 +1,4 @@
 package dev.insitu.protocol.list;
-import java.util.TreeSet;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -7,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -44,13 +44,17 @@ class ChangeWriterTest {
       for (int number = 0; number < 600; number++) {
         Change sought = Change.of("+" + number, true);
         byte[] text = (sought.text() + "77").getBytes(UTF_8);
-        assertThat(shown(Stream.ofNullable(ChangeReader.find(block, text, sought.entry().length)).toList()))
+        assertThat(
+                shown(
+                    Stream.ofNullable(ChangeReader.find(block, text, sought.entry().length))
+                        .toList()))
             .isEqualTo(shown(List.copyOf(changes.subSet(sought, true, sought, true))));
       }
     }
   }
 
-  @Test void aDifferenceHasTheRowsWhoseValuesChanged() {
+  @Test
+  void aDifferenceHasTheRowsWhoseValuesChanged() {
     assertThat(
             shown(
                 ChangeReader.all(

@@ -167,7 +167,10 @@ final class Envelopes {
     }
     Predicate.Operand share = shareOfOwnBound(sum);
     if (share != null) {
-      return bound(new Predicate.Always(), new Demand(Rule.Aggregate.SUM, share, FINE_NEED), text);
+      return bound(
+          new Predicate.Always(),
+          new Demand(Rule.Aggregate.SUM, share, ScalarFunction.WHOLE_SHARE),
+          text);
     }
     long need = needOf(sum, strictly);
     boolean isWeak =
@@ -223,18 +226,13 @@ final class Envelopes {
     }
     Predicate.Operand amount = new Linear(added, sum.constant()).amount(written::total);
     Predicate.Operand none = new Predicate.Literal(new Value.Int(0));
-    Predicate.Operand whole = new Predicate.Literal(new Value.Int(FINE_NEED));
-    Predicate.Operand share =
-        Expressions.call(
-            ScalarFunction.CEILING,
-            Expressions.call(
-                ScalarFunction.DIVIDE,
-                Expressions.times(amount, BigInteger.valueOf(FINE_NEED)),
-                own));
-    return new Predicate.Case(
-        limit.filter(),
-        new Predicate.Case(new Predicate.Compare(own, Operator.GREATER, none), share, whole),
-        new Predicate.Case(new Predicate.Compare(amount, Operator.GREATER, none), whole, none));
+    Predicate.Operand lacking =
+        new Predicate.Case(
+            new Predicate.Compare(amount, Operator.GREATER, none),
+            none,
+            new Predicate.Literal(new Value.Int(1)));
+    return Expressions.call(
+        ScalarFunction.SHARE, amount, new Predicate.Case(limit.filter(), own, lacking));
   }
 
   /** The least whole number that the terms must come to. */

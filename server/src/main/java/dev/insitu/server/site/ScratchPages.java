@@ -1,6 +1,4 @@
 package dev.insitu.server.site;
-import java.util.concurrent.ConcurrentHashMap;
-import org.jspecify.annotations.Nullable;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -22,6 +20,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -29,6 +28,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -52,7 +52,7 @@ public final class ScratchPages implements Pages, AutoCloseable {
   private final long memoryBytes;
 
   /** By file, if they are read through memory. */
- private final @Nullable Map<Long, ByteBuffer> mappings;
+  private final @Nullable Map<Long, ByteBuffer> mappings;
 
   private final HeapPages newest = new HeapPages();
   private final NavigableMap<Long, FileChannel> files = new ConcurrentSkipListMap<>();
@@ -133,7 +133,7 @@ public final class ScratchPages implements Pages, AutoCloseable {
   }
 
   private void load(long page, int fromBlock, int untilBlock) {
-    
+
     loadedPage = -1;
     loaded.clear().limit((untilBlock - fromBlock) * STORED_BLOCK_BYTES);
     try {
@@ -170,7 +170,8 @@ public final class ScratchPages implements Pages, AutoCloseable {
     }
   }
 
-  @Override public int touch(long page, int offset) {
+  @Override
+  public int touch(long page, int offset) {
     return newest.touch(page, offset);
   }
 
@@ -239,7 +240,12 @@ public final class ScratchPages implements Pages, AutoCloseable {
       file = FileChannel.open(pathOf(number), CREATE, READ, WRITE);
       files.put(number, file);
       if (mappings != null) {
-        mappings.put(number, file.map(FileChannel.MapMode.READ_ONLY, 0, (long) PAGES_PER_FILE * BLOCKS_PER_PAGE * STORED_BLOCK_BYTES));
+        mappings.put(
+            number,
+            file.map(
+                FileChannel.MapMode.READ_ONLY,
+                0,
+                (long) PAGES_PER_FILE * BLOCKS_PER_PAGE * STORED_BLOCK_BYTES));
       }
     }
     return file;

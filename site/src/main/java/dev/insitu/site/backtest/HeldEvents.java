@@ -1,12 +1,10 @@
 package dev.insitu.site.backtest;
-import java.util.function.UnaryOperator;
-import dev.insitu.protocol.proto.ListVersion;
-import java.util.Map;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.proto.BacktestTask;
+import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.site.lane.LaneCache;
@@ -19,10 +17,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntToLongFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -48,8 +48,8 @@ final class HeldEvents {
   private final BitSet columns;
   private final boolean testsLists;
 
- /** Those that stand in for the versions of the events' own times, unless there are none. */
- private final Map<String, ListVersion> versions;
+  /** Those that stand in for the versions of the events' own times, unless there are none. */
+  private final Map<String, ListVersion> versions;
 
   private final @Nullable LaneCache archived;
   private final LaneEvents events;
@@ -64,7 +64,7 @@ final class HeldEvents {
     this.columns = columns;
     testsLists = !rule.lists().isEmpty();
     versions = task.getListsMap();
- long recentFromMs = state.store().keptFromMs(rule.stream());
+    long recentFromMs = state.store().keptFromMs(rule.stream());
     archived =
         state.lanes().stream()
             .filter(cache -> recentFromMs > task.getFirstMs() && covers(cache.lane(), rule))
@@ -80,7 +80,10 @@ final class HeldEvents {
 
   private boolean covers(Lane lane, Rule rule) {
     Selection selection = lane.selection();
-    return selection != null && (versions.isEmpty() ? Selection.covers(selection.rule(), rule) : selection.coversUnderAnyLists(rule));
+    return selection != null
+        && (versions.isEmpty()
+            ? Selection.covers(selection.rule(), rule)
+            : selection.coversUnderAnyLists(rule));
   }
 
   private static long keptFromMs(LaneCache cache) {
@@ -98,7 +101,8 @@ final class HeldEvents {
    */
   Optional<Slice> next(SiteState current, BooleanSupplier isTimeUp) {
     Optional<UnaryOperator<Event>> anew = state.lists().answeringUnder(rule.stream(), versions);
- if (current != state || anew.isEmpty()
+    if (current != state
+        || anew.isEmpty()
         || !state.lists().canTest(rule.lists())
         || (archived != null && !state.lanes().contains(archived))) {
       return Optional.empty();
@@ -141,7 +145,8 @@ final class HeldEvents {
   }
 
   /** Only the site's thread may look a value up in a list, so the answers are copied. */
-  private void copyBlock(Consumer<SavedBlock> take, UnaryOperator<Event> anew, BooleanSupplier isTimeUp) {
+  private void copyBlock(
+      Consumer<SavedBlock> take, UnaryOperator<Event> anew, BooleanSupplier isTimeUp) {
     SavedBlock block = new SavedBlock(state.site());
     Projection needed = new Projection(columns);
     long firstSeq = nextSeq;
@@ -151,9 +156,12 @@ final class HeldEvents {
         untilSeq,
         saved -> {
           // The rule may test lists in ways that the site's streams have no hidden column for.
-          Event row = !versions.isEmpty() ? anew.apply(saved.event()) : archived != null
-                  ? saved.event()
-                  : state.lists().answeringRow(rule.stream(), saved.seq(), saved.event());
+          Event row =
+              !versions.isEmpty()
+                  ? anew.apply(saved.event())
+                  : archived != null
+                      ? saved.event()
+                      : state.lists().answeringRow(rule.stream(), saved.seq(), saved.event());
           block.add(
               new SavedEvent(
                   saved.seq(),

@@ -1,16 +1,16 @@
 package dev.insitu.site.list;
-import dev.insitu.rules.TableSchema;
-import java.util.function.Function;
-import dev.insitu.protocol.list.TableRows;
-import dev.insitu.protocol.list.Change;
 
+import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.TableRows;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Value;
 import java.util.AbstractList;
 import java.util.List;
 import java.util.RandomAccess;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,14 +20,14 @@ import org.jspecify.annotations.Nullable;
 final class AnsweringValues extends AbstractList<Value> implements RandomAccess {
   private final Function<String, Contents> lists;
   private final List<Schema.Column> columns;
-  
+
   private final Event event;
   private @Nullable Value @Nullable [] answers;
 
   AnsweringValues(Function<String, Contents> lists, Schema stream, Event event) {
     this.lists = lists;
     this.columns = stream.columns();
-    
+
     this.event = event;
   }
 
@@ -41,7 +41,10 @@ final class AnsweringValues extends AbstractList<Value> implements RandomAccess 
     Value answer = answers[position];
     if (answer == null) {
       answer =
-          answer(test, lists.apply(test.list()), test.inner().isEmpty() ? event : new Event(event.time(), event.site(), this));
+          answer(
+              test,
+              lists.apply(test.list()),
+              test.inner().isEmpty() ? event : new Event(event.time(), event.site(), this));
       answers[position] = answer;
     }
     return answer;
@@ -60,7 +63,8 @@ final class AnsweringValues extends AbstractList<Value> implements RandomAccess 
         });
   }
 
-  @Override public int size() {
+  @Override
+  public int size() {
     return columns.size();
   }
 }

@@ -1,9 +1,9 @@
 package dev.insitu.site.list;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import java.util.Arrays;
 
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 
 /**
  * The first entry of each block of a {@link SortedRun}, and where that block lies. A search of
@@ -48,7 +48,9 @@ final class BlockIndex {
     starts.trim();
     blocks.trim();
     if (size() > 1) {
-      common = Arrays.mismatch(entries, 0, starts.getInt(1), entries, starts.getInt(size() - 1), entries.length);
+      common =
+          Arrays.mismatch(
+              entries, 0, starts.getInt(1), entries, starts.getInt(size() - 1), entries.length);
     }
     sample = new long[(size() + SAMPLE_EVERY - 1) / SAMPLE_EVERY];
     for (int block = 0; block < size(); block++) {
@@ -77,9 +79,12 @@ final class BlockIndex {
       return low;
     }
     // Only the whole entries can tell among the blocks that have the text's digits.
-    for (int high = digits == Long.MAX_VALUE ? size() - 1 : countBelow(digits + 1) - 1; low < high; ) {
+    for (int high = digits == Long.MAX_VALUE ? size() - 1 : countBelow(digits + 1) - 1;
+        low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if (Arrays.compareUnsigned(entries, starts.getInt(middle), starts.getInt(middle + 1), text, 0, length) <= 0) {
+      if (Arrays.compareUnsigned(
+              entries, starts.getInt(middle), starts.getInt(middle + 1), text, 0, length)
+          <= 0) {
         low = middle;
       } else {
         high = middle - 1;

@@ -1,5 +1,4 @@
 package dev.insitu.site.list;
-import java.util.Set;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -9,6 +8,7 @@ import dev.insitu.rules.ListEntries;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -100,13 +100,18 @@ final class Contents {
   }
 
   void addRunsTo(Set<SortedRun> runs) {
-    downwards().map(at -> at.layer).filter(SortedRun.class::isInstance).forEach(run -> runs.add((SortedRun) run));
+    downwards()
+        .map(at -> at.layer)
+        .filter(SortedRun.class::isInstance)
+        .forEach(run -> runs.add((SortedRun) run));
   }
 
   /** It errs only toward false. */
   @SuppressWarnings("ReferenceEquality") // Versions share what lies below their edits.
   boolean hasRunsOf(Contents other) {
-    return this == other || (layer instanceof Edits && (below == other || (other.layer instanceof Edits && below == other.below)));
+    return this == other
+        || (layer instanceof Edits
+            && (below == other || (other.layer instanceof Edits && below == other.below)));
   }
 
   private Stream<Contents> downwards() {

@@ -1,7 +1,7 @@
 package dev.insitu.site.list;
-import dev.insitu.protocol.list.Changes;
 
 import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.Changes;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -29,7 +29,9 @@ final class Edits implements Layer {
     /** One change of each entry, so that no listing has to sort them. */
     final NavigableSet<Change> sorted = new TreeSet<>(Change.ORDER);
 
-    void add(Change change) { changes.add(change); sorted.add(change);
+    void add(Change change) {
+      changes.add(change);
+      sorted.add(change);
       if (2 * changes.size() <= buckets.length) {
         link(buckets, changes.size() - 1);
         return;

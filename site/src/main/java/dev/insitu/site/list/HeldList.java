@@ -1,5 +1,4 @@
 package dev.insitu.site.list;
-import java.util.Set;
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.UnknownFormatException;
@@ -18,7 +17,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -183,7 +183,8 @@ public final class ListKeeper {
     return nowMs - anchor.atMs()
             >= (list.isFilled() && bytes < SMALL_BYTES ? SMALL_COPY_EVERY_MS : keptMs / 2)
         || layers.size() > MOST_LAYERS
-        || Math.max(edits, list.expiries.edits()) > Math.max(MOST_EDITS, list.latest().contents().mostEntries() / ENTRIES_AN_EDIT);
+        || Math.max(edits, list.expiries.edits())
+            > Math.max(MOST_EDITS, list.latest().contents().mostEntries() / ENTRIES_AN_EDIT);
   }
 
   private void beginCopy(HeldList list, long nowMs) {

@@ -1,8 +1,4 @@
 package dev.insitu.site.list;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.function.UnaryOperator;
-import java.util.function.Function;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -11,7 +7,6 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
-import dev.insitu.protocol.list.TableRows;
 import dev.insitu.protocol.proto.ListAnchor;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListPage;
@@ -21,14 +16,13 @@ import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
-import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
-import dev.insitu.rules.TableSchema;
-import dev.insitu.rules.Value;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SharedPagedLog;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +32,8 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -121,7 +117,8 @@ public final class SiteLists {
    * The same for any event, under these versions or the next that the site has had. It is empty
    * while one of them has yet to come.
    */
-  public Optional<UnaryOperator<Event>> answeringUnder(Schema rows, Map<String, ListVersion> versions) {
+  public Optional<UnaryOperator<Event>> answeringUnder(
+      Schema rows, Map<String, ListVersion> versions) {
     Map<String, Contents> chosen = new HashMap<>();
     for (Map.Entry<String, ListVersion> wanted : versions.entrySet()) {
       Optional<Contents> held =
@@ -136,7 +133,8 @@ public final class SiteLists {
       }
       chosen.put(wanted.getKey(), held.get());
     }
-    return Optional.of(row -> answeringRow(rows, list -> chosen.getOrDefault(list, Contents.EMPTY), row));
+    return Optional.of(
+        row -> answeringRow(rows, list -> chosen.getOrDefault(list, Contents.EMPTY), row));
   }
 
   private static Event answering(Schema stream, Function<String, Contents> lists, Event event) {

@@ -1,25 +1,22 @@
 package dev.insitu.site.list;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
-import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.site.store.PagedLog;
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteOrder;
+import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorted changes that lie on the member's pages. Memory holds a Bloom filter and the first entry of each block, which is 2 or 3 bytes for each change. A lookup that passes the filter reads one
+ * Sorted changes that lie on the member's pages. Memory holds a Bloom filter and the first entry of
+ * each block, which is 2 or 3 bytes for each change. A lookup that passes the filter reads one
  * block.
  */
 final class SortedRun implements Layer {
@@ -27,9 +24,9 @@ final class SortedRun implements Layer {
   private static final int FILTER_BITS = 12;
 
   /** A member holds several runs of a long list, so their filters lie outside its heap. */
- private static final int MOST_HEAP_WORDS = 1 << 17;
+  private static final int MOST_HEAP_WORDS = 1 << 17;
 
- private final PagedLog pages;
+  private final PagedLog pages;
   private final LongBuffer filter;
   private final BitSet lengths = new BitSet();
 
@@ -52,7 +49,10 @@ final class SortedRun implements Layer {
     this.floor = run.getFloor();
     this.firstPosition = pages.end();
     int words = Math.toIntExact(1 + run.getChanges() * FILTER_BITS / Long.SIZE);
-    this.filter = words <= MOST_HEAP_WORDS ? LongBuffer.allocate(words) : pages.allocate(words * Long.BYTES).order(ByteOrder.nativeOrder()).asLongBuffer();
+    this.filter =
+        words <= MOST_HEAP_WORDS
+            ? LongBuffer.allocate(words)
+            : pages.allocate(words * Long.BYTES).order(ByteOrder.nativeOrder()).asLongBuffer();
   }
 
   int pieces() {

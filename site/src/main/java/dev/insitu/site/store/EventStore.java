@@ -495,8 +495,10 @@ public final class EventStore {
         int untilRow = (int) Math.min(endRow, row + room);
         long seq = stored.firstSeq() + row;
         if (asSaved) {
-          packing = packing != null ? packing : PackedScan.of(site, stored.version(), columns, lists);
- load(stored).unpack(body, row, untilRow, packing.columns(), packing.rows()); block.addNew(packing.rows(), packing.hidden(), seq, stored.savedAtMs());
+          packing =
+              packing != null ? packing : PackedScan.of(site, stored.version(), columns, lists);
+          load(stored).unpack(body, row, untilRow, packing.columns(), packing.rows());
+          block.addNew(packing.rows(), packing.hidden(), seq, stored.savedAtMs());
         } else {
           for (Event event : read(stored, row, untilRow)) {
             block.add(

@@ -1,16 +1,15 @@
 package dev.insitu.site.store;
-import java.util.Arrays;
-import dev.insitu.rules.Value;
-import dev.insitu.site.list.SiteLists;
-import java.util.BitSet;
-import java.util.function.BiFunction;
-import dev.insitu.rules.ListTest;
-import dev.insitu.rules.Event;
-import org.jspecify.annotations.Nullable;
-import dev.insitu.rules.Expressions;
-import dev.insitu.rules.Schema;
 
 import dev.insitu.protocol.codec.PackedEvents;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
+import dev.insitu.rules.ListTest;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
+import dev.insitu.site.list.SiteLists;
+import java.util.Arrays;
+import java.util.BitSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How one scan unpacks the batches of a current version. Hidden columns leave the others packed, so

@@ -1,5 +1,5 @@
 package dev.insitu.site.store;
-import java.util.function.BiFunction;
+
 
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.Numeral;
@@ -22,13 +22,13 @@ public final class SavedBlock implements EventBlock {
   private final long[] timesMs = new long[MOST_ROWS];
   private final @Nullable Event[] events = new Event[MOST_ROWS];
   private @Nullable PackedEvents packed;
- private PackedScan.@Nullable Hidden hidden;
+  private PackedScan.@Nullable Hidden hidden;
   private int size;
   private long ordinary;
   private long oldestMs = Time.MAX_TIME;
   private long newestMs = Time.MIN_TIME;
 
-    public SavedBlock(String site) {
+  public SavedBlock(String site) {
     this.site = site;
   }
 
@@ -38,7 +38,10 @@ public final class SavedBlock implements EventBlock {
   }
 
   /** Takes the rows that have been added to these events since the last call. */
-  void addNew(PackedEvents rows, PackedScan.@Nullable Hidden lacked, long firstSeq, long atMs) { packed = rows; hidden = lacked; boolean mayBeOrdinary = lacked == null || lacked.areOrdinary();
+  void addNew(PackedEvents rows, PackedScan.@Nullable Hidden lacked, long firstSeq, long atMs) {
+    packed = rows;
+    hidden = lacked;
+    boolean mayBeOrdinary = lacked == null || lacked.areOrdinary();
     for (long seq = firstSeq; size < rows.size(); seq++) {
       ordinary |= mayBeOrdinary && rows.isOrdinary(size) ? 1L << size : 0;
       add(seq, atMs, rows.timeMs(size));
@@ -63,7 +66,9 @@ public final class SavedBlock implements EventBlock {
       packed.clear();
     }
     Arrays.fill(events, 0, size, null);
-    packed = null; hidden = null; size = 0;
+    packed = null;
+    hidden = null;
+    size = 0;
     ordinary = 0;
     oldestMs = Time.MAX_TIME;
     newestMs = Time.MIN_TIME;
@@ -128,7 +133,10 @@ public final class SavedBlock implements EventBlock {
 
   /** As {@link PackedEvents#code}, but an event that is an object has none. */
   public long code(int row, int column) {
-    return packed == null || packedAs(column) < 0 ? Numeral.NO_CODE : packed.code(row, packedAs(column)); }
+    return packed == null || packedAs(column) < 0
+        ? Numeral.NO_CODE
+        : packed.code(row, packedAs(column));
+  }
 
   private int packedAs(int column) {
     return hidden == null ? column : hidden.packedAs()[column];
@@ -144,14 +152,17 @@ public final class SavedBlock implements EventBlock {
     Event event = events[row];
     if (event == null) {
       PackedEvents rows = Objects.requireNonNull(packed);
- event = hidden == null ? rows.get(row) : hidden.event(rows, row, seqs[row], site);
- events[row] = event; }
+      event = hidden == null ? rows.get(row) : hidden.event(rows, row, seqs[row], site);
+      events[row] = event;
+    }
     return event;
   }
 
   @Override
   public double chance(int row, int column) {
-    return packed != null ? packed.chance(row, packedAs(column)) : chanceIn(event(row).value(column));
+    return packed != null
+        ? packed.chance(row, packedAs(column))
+        : chanceIn(event(row).value(column));
   }
 
   private static double chanceIn(Value value) {
@@ -160,11 +171,16 @@ public final class SavedBlock implements EventBlock {
 
   @Override
   public boolean hasNumber(int row, int column) {
-    return packed != null && (packedAs(column) < 0 ? event(row).value(column) instanceof Value.Int : packed.hasNumber(row, packedAs(column)));
+    return packed != null
+        && (packedAs(column) < 0
+            ? event(row).value(column) instanceof Value.Int
+            : packed.hasNumber(row, packedAs(column)));
   }
 
   @Override
   public long number(int row, int column) {
-    return packedAs(column) < 0 ? ((Value.Int) event(row).value(column)).number() : Objects.requireNonNull(packed).number(row, packedAs(column));
+    return packedAs(column) < 0
+        ? ((Value.Int) event(row).value(column)).number()
+        : Objects.requireNonNull(packed).number(row, packedAs(column));
   }
 }

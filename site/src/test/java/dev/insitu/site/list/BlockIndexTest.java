@@ -1,11 +1,13 @@
 package dev.insitu.site.list;
-import java.util.Random;
-import java.util.TreeSet;
-import java.util.List;
-import java.util.stream.Collectors;
-import org.junit.jupiter.api.Test;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Random;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
 
 class BlockIndexTest {
   /** Few letters and long common parts make many entries tie in their first eight bytes. */
@@ -32,6 +34,9 @@ class BlockIndexTest {
   }
 
   private static String text(Random random) {
-    return random.ints(random.nextInt(14), 0, 12).mapToObj(i -> i == 0 ? "é" : i == 1 ? "b" : "a").collect(Collectors.joining());
+    return random
+        .ints(random.nextInt(14), 0, 12)
+        .mapToObj(i -> i == 0 ? "é" : i == 1 ? "b" : "a")
+        .collect(Collectors.joining());
   }
 }

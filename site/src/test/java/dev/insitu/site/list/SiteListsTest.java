@@ -1,5 +1,4 @@
 package dev.insitu.site.list;
-import dev.insitu.rules.Schema;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +18,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
@@ -357,7 +357,11 @@ class SiteListsTest {
   }
 
   private static boolean passes(SiteLists lists, ListTest test, long seq, String text) {
-    Schema stream = new Schema("s", List.of(new Schema.Column("text", Schema.Type.TEXT), Schema.Column.hidden("test", test)));
+    Schema stream =
+        new Schema(
+            "s",
+            List.of(
+                new Schema.Column("text", Schema.Type.TEXT), Schema.Column.hidden("test", test)));
     Event event = new Event(0, "s", List.of(new Value.Text(text)));
     return lists.answering(stream, seq, event).value(1).equals(new Value.Int(1));
   }
