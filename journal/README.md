@@ -30,6 +30,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Takeovers at the full size](full-size-takeovers.md).
 - [Takeovers at a storm's peak, with a site away](full-size-at-the-peak.md).
 - [Where the time goes at the full size](where-the-time-goes.md), with a standby.
+- [A large carrier](a-large-carrier.md): 1,000 sites and 300 million phones on many machines.
 - [A real carrier's traffic](a-carriers-traffic.md).
 - [Fifty sites](fifty-sites.md) on the sharded coordinator: bytes, faults and six failures, and [what it can carry](coordinator-capacity.md).
 

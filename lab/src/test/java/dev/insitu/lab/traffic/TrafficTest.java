@@ -44,6 +44,38 @@ class TrafficTest {
   }
 
   @Test
+  void aCarriersDayHasItsRollCallAndItsSurgeAtEverySite() {
+    TrafficSpec spec = TrafficSpec.of(Scenario.CARRIER, 3, 5, 100_000, 90_000);
+    CarrierDay day =
+        new CarrierDay(new CarrierDay.Span(0, 30_000), new CarrierDay.Span(60_000, 90_000), 8);
+    Traffic traffic = new Traffic(spec, day);
+    List<Event> events = list(traffic.all());
+    long[] byThird = new long[3];
+    events.forEach(it -> byThird[(int) (it.time() / 30_000)]++);
+
+    assertThat(events.stream().filter(it -> it.time() < 30_000).map(it -> it.values().get(0)).distinct().count())
+        .isGreaterThanOrEqualTo(100_000);
+    assertThat(byThird[1]).isBetween(3_100L, 3_900L);
+    assertThat((double) byThird[2] / byThird[1]).isBetween(7.0, 9.0);
+    assertThat(list(traffic.atSite(2, 0)))
+        .isEqualTo(events.stream().filter(it -> it.site().equals("s2")).toList());
+  }
+
+  @Test
+  void mediationDelaysRecordsAndGivesEachItsOwnId() {
+    Mediation mediation = new Mediation(14_400_000, true);
+    List<Event> calls = list(new Traffic(ordinary(1)).all());
+    long[] lagsMs =
+        calls.stream().mapToLong(it -> it.time() + 7 - mediation.recordOf(it, 7).time()).sorted().toArray();
+
+    assertThat(lagsMs[0]).isGreaterThanOrEqualTo(5_000);
+    assertThat(lagsMs[lagsMs.length * 985 / 1000]).isLessThan(20_000);
+    assertThat(lagsMs[lagsMs.length * 995 / 1000]).isBetween(3_600_000L, 14_400_000L);
+    assertThat(calls.stream().map(it -> mediation.recordOf(it, 7).values().get(5)).distinct().count())
+        .isEqualTo(calls.size());
+  }
+
+  @Test
   void aCarriersPhoneMakesAHundredCallsADayAndFewOfThemAtNight() {
     List<Event> events =
         list(new Traffic(TrafficSpec.of(Scenario.CARRIER, 3, 10, 2_000, 86_400_000)).all());
