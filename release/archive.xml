@@ -21,6 +21,10 @@
   </files>
   <fileSets>
     <fileSet>
+      <directory>${project.basedir}/../release/ansible</directory>
+      <outputDirectory>ansible</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>${project.build.directory}/manual</directory>
       <outputDirectory/>
       <includes>

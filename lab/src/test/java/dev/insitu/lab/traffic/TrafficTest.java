@@ -53,7 +53,12 @@ class TrafficTest {
     long[] byThird = new long[3];
     events.forEach(it -> byThird[(int) (it.time() / 30_000)]++);
 
-    assertThat(events.stream().filter(it -> it.time() < 30_000).map(it -> it.values().get(0)).distinct().count())
+    assertThat(
+            events.stream()
+                .filter(it -> it.time() < 30_000)
+                .map(it -> it.values().get(0))
+                .distinct()
+                .count())
         .isGreaterThanOrEqualTo(100_000);
     assertThat(byThird[1]).isBetween(3_100L, 3_900L);
     assertThat((double) byThird[2] / byThird[1]).isBetween(7.0, 9.0);
@@ -66,12 +71,16 @@ class TrafficTest {
     Mediation mediation = new Mediation(14_400_000, true);
     List<Event> calls = list(new Traffic(ordinary(1)).all());
     long[] lagsMs =
-        calls.stream().mapToLong(it -> it.time() + 7 - mediation.recordOf(it, 7).time()).sorted().toArray();
+        calls.stream()
+            .mapToLong(it -> it.time() + 7 - mediation.recordOf(it, 7).time())
+            .sorted()
+            .toArray();
 
     assertThat(lagsMs[0]).isGreaterThanOrEqualTo(5_000);
     assertThat(lagsMs[lagsMs.length * 985 / 1000]).isLessThan(20_000);
     assertThat(lagsMs[lagsMs.length * 995 / 1000]).isBetween(3_600_000L, 14_400_000L);
-    assertThat(calls.stream().map(it -> mediation.recordOf(it, 7).values().get(5)).distinct().count())
+    assertThat(
+            calls.stream().map(it -> mediation.recordOf(it, 7).values().get(5)).distinct().count())
         .isEqualTo(calls.size());
   }
 
