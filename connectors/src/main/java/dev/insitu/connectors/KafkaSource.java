@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.connectors.registry.SchemaRegistry;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.SiteApi;
 import dev.insitu.coordinator.liveness.Assignment;
@@ -66,6 +67,7 @@ public final class KafkaSource implements Connector {
   private final CatalogCheck coordinators;
   private final ExtraFields extraFields;
   private final FetchShare share;
+  private final RecordValue.Frames frames;
 
   public KafkaSource(
       KafkaSettings kafka,
@@ -80,6 +82,11 @@ public final class KafkaSource implements Connector {
     this.coordinators = coordinators;
     this.extraFields = new ExtraFields(source);
     this.share = FetchShare.ofOneAmong(kafka.sources().size());
+    this.frames =
+        source
+            .registry()
+            .<RecordValue.Frames>map(it -> new SchemaRegistry(it, it.authority().map(any -> WebhookClient.trusting(it)))::jsonOf)
+            .orElse(RecordValue.Frames.PLAIN);
   }
 
   @Override
@@ -120,6 +127,7 @@ public final class KafkaSource implements Connector {
       Map<String, Long> saved = savedBookmarks.get().get();
       Map<TopicPartition, PartitionBacklog> backlogs =
           starts.seek(new TopicBookmarks(source.topic(), saved), diverged);
+      backlogs.values().forEach(backlog -> backlog.readFramesWith(frames));
       int partitions = clients.partitionsOf(source.topic()).size();
       if (backlogs.size() < partitions) {
         LOG.warn("Of {}, only {} can be reached and are read", source.topic(), backlogs.keySet());

@@ -63,6 +63,8 @@ final class PartitionBacklog {
   /** Why the site can't take the first record even by itself, if it can't. */
   private @Nullable String refusal;
 
+  private RecordValue.Frames frames = RecordValue.Frames.PLAIN;
+
   /** By offset, why the site has refused records of the batch that is being offered. */
   private final Map<Long, String> refusedRows = new HashMap<>();
 
@@ -220,6 +222,10 @@ final class PartitionBacklog {
     return batch;
   }
 
+  void readFramesWith(RecordValue.Frames reader) {
+    frames = reader;
+  }
+
   private PartitionBatch decode(Intake intake) {
     if (records.isEmpty()) {
       return new PartitionBatch(0, bookmark, List.of(), RowNotes.NONE, List.of(), List.of(), 0);
@@ -227,7 +233,7 @@ final class PartitionBacklog {
     return refusal != null
         ? PartitionBatch.refusing(records.get(0), refusal)
         : PartitionBatch.of(
-            records.subList(0, Math.min(mostRecords, records.size())), intake, trail, refusedRows);
+            records.subList(0, Math.min(mostRecords, records.size())), intake, frames, trail, refusedRows);
   }
 
   /** The letters for what the site has refused. A reader that fails to write them must stop. */
@@ -235,7 +241,7 @@ final class PartitionBacklog {
     List<PartitionBatch.DeadLetter> letters = new ArrayList<>(unwritten);
     for (ConsumerRecord<byte[], byte[]> record : readAgain) {
       letters.add(
-          PartitionBatch.of(List.of(record), intake).deadLetters().stream()
+          PartitionBatch.of(List.of(record), intake, frames, ReadTrail.NONE, Map.of()).deadLetters().stream()
               .findAny()
               .orElseGet(() -> new PartitionBatch.DeadLetter(record, REASON_HAS_PASSED)));
     }

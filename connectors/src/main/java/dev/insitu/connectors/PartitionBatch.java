@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.connectors.registry.UnreadableValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.insitu.ingest.BadBatch;
@@ -65,7 +66,7 @@ record PartitionBatch(
 
   /** As many of the records, from the first on, as make one batch. */
   static PartitionBatch of(List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake) {
-    return of(fetched, intake, ReadTrail.NONE, Map.of());
+    return of(fetched, intake, RecordValue.Frames.PLAIN, ReadTrail.NONE, Map.of());
   }
 
   /**
@@ -76,6 +77,7 @@ record PartitionBatch(
   static PartitionBatch of(
       List<ConsumerRecord<byte[], byte[]>> fetched,
       Intake intake,
+      RecordValue.Frames frames,
       ReadTrail trail,
       Map<Long, String> refusals) {
     RowNotes.Builder notes = new RowNotes.Builder(intake);
@@ -88,6 +90,7 @@ record PartitionBatch(
       ConsumerRecord<byte[], byte[]> record = fetched.get(taken);
       byte[] value = record.value() == null ? new byte[0] : record.value();
       int before = events.size();
+      int size = value.length;
       // After an outage, "now" would squeeze the whole backlog into one window.
       long untimedMs =
           record.timestamp() < 0 ? intake.nowMs() : Math.min(record.timestamp(), intake.nowMs());
@@ -101,19 +104,21 @@ record PartitionBatch(
           deadLetters.add(new DeadLetter(record, MAY_BE_SAVED));
         } else {
           RowNotes.Builder own = new RowNotes.Builder(intake);
+          byte[] json = RecordValue.unwrap(value, intake.stream(), frames);
+          size = Math.max(size, json.length);
           events.addAll(
               BatchFormat.decodeRecord(
-                  RecordValue.unwrap(value, intake.stream()),
+                  json,
                   intake.withUntimedMs(untimedMs),
                   own,
                   extras::add));
           notes.addAll(taken + 1, own);
         }
-      } catch (BadBatch | RecordValue.Unreadable bad) {
+      } catch (BadBatch | UnreadableValue bad) {
         extras.subList(before, extras.size()).clear();
         deadLetters.add(new DeadLetter(record, Objects.requireNonNull(bad.getMessage())));
       }
-      bytes += Math.max(value.length, sizeOf(events.subList(before, events.size())));
+      bytes += Math.max(size, sizeOf(events.subList(before, events.size())));
     }
     return new PartitionBatch(
         taken,

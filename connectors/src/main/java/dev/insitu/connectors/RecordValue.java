@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.connectors.registry.UnreadableValue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -47,22 +48,23 @@ final class RecordValue {
           .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
           .build();
 
-  /** The message is the reason for a dead letter. */
-  static final class Unreadable extends Exception {
-    Unreadable(String reason) {
-      super(reason, null, false, false);
-    }
+  /** Reads what follows a frame. */
+  interface Frames {
+    /** For a source without a registry. */
+    Frames PLAIN = (schemaId, body) -> body;
+
+    byte[] jsonOf(int schemaId, byte[] body) throws UnreadableValue;
   }
 
   private RecordValue() {}
 
-  static byte[] unwrap(byte[] value, Schema stream) throws Unreadable {
+  static byte[] unwrap(byte[] value, Schema stream, Frames frames) throws UnreadableValue {
     byte[] json = value;
     if (value.length >= FRAME_BYTES && value[0] == 0) {
-      json = Arrays.copyOfRange(value, FRAME_BYTES, value.length);
+      json = frames.jsonOf(ByteBuffer.wrap(value).getInt(1), Arrays.copyOfRange(value, FRAME_BYTES, value.length));
       if (!begins(json, OBJECT)) {
-        throw new Unreadable(
-            "the record has a Schema Registry frame but no JSON object; Avro and Protobuf are not read");
+        throw new UnreadableValue(
+            "the record has a Schema Registry frame but no JSON object; for Avro and Protobuf, give the source a registry");
       }
     }
     return beginsWithEnvelope(json, stream) ? payloadsOf(json) : json;
@@ -96,7 +98,7 @@ final class RecordValue {
         .lookingAt();
   }
 
-  private static byte[] payloadsOf(byte[] json) throws Unreadable {
+  private static byte[] payloadsOf(byte[] json) throws UnreadableValue {
     ByteArrayOutputStream payloads = new ByteArrayOutputStream();
     try (JsonParser parser =
         JSON.createParser(UTF_8.newDecoder().decode(ByteBuffer.wrap(json)).toString())) {
@@ -105,17 +107,17 @@ final class RecordValue {
         payloads.write('\n');
       }
     } catch (IOException | NumberFormatException | ArithmeticException malformed) {
-      throw new Unreadable("the Connect envelope holds malformed JSON, UTF-8 or decimals");
+      throw new UnreadableValue("the Connect envelope holds malformed JSON, UTF-8 or decimals");
     }
     return payloads.toByteArray();
   }
 
-  private static ObjectNode payloadOf(JsonNode envelope) throws IOException, Unreadable {
+  private static ObjectNode payloadOf(JsonNode envelope) throws IOException, UnreadableValue {
     if (envelope.size() != ENVELOPE.size() || !ENVELOPE.stream().allMatch(envelope::has)) {
-      throw new Unreadable("a Connect envelope is followed by JSON that is no envelope");
+      throw new UnreadableValue("a Connect envelope is followed by JSON that is no envelope");
     }
     if (!(envelope.get("payload") instanceof ObjectNode payload)) {
-      throw new Unreadable("the payload of the Connect envelope is no JSON object");
+      throw new UnreadableValue("the payload of the Connect envelope is no JSON object");
     }
     for (JsonNode field : envelope.get("schema").path("fields")) {
       String name = field.path("field").asText();

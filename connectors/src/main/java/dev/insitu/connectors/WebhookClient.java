@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.host.config.HttpEndpoint;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.host.config.WebhookSettings;
@@ -75,8 +76,8 @@ final class WebhookClient {
                     .http1Config(HEAD_LIMITS)
                     .incomingContentLengthStrategy(WebhookClient::bodyLength)
                     .build());
-    if (settings.authority().isPresent()) {
-      connections.setTlsSocketStrategy(new DefaultClientTlsStrategy(trusting(settings)));
+    if (settings.receiver().authority().isPresent()) {
+      connections.setTlsSocketStrategy(new DefaultClientTlsStrategy(trusting(settings.receiver())));
     }
     pool = connections.build();
     http =
@@ -91,16 +92,17 @@ final class WebhookClient {
             .build();
   }
 
-  private static SSLContext trusting(WebhookSettings settings) {
+  /** For an endpoint that has an authority. */
+  static SSLContext trusting(HttpEndpoint endpoint) {
     try {
       KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
       authorities.load(null, null);
-      for (Certificate certificate : settings.trusted()) {
+      for (Certificate certificate : endpoint.trusted()) {
         authorities.setCertificateEntry("authority " + authorities.size(), certificate);
       }
       return SSLContexts.custom().loadTrustMaterial(authorities, null).build();
     } catch (IOException | GeneralSecurityException checkedWhenSet) {
-      throw new IllegalArgumentException(settings + " has no usable authority", checkedWhenSet);
+      throw new IllegalArgumentException(endpoint + " has no usable authority", checkedWhenSet);
     }
   }
 
@@ -122,17 +124,12 @@ final class WebhookClient {
   }
 
   private int postOnce(String event) throws IOException {
-    HttpPost request = new HttpPost(settings.url());
+    HttpPost request = new HttpPost(settings.receiver().url());
     // The client refuses a URL that names a user.
     request.setAuthority(
         new URIAuthority(request.getAuthority().getHostName(), request.getAuthority().getPort()));
     request.setEntity(new StringEntity(event, CLOUD_EVENT));
-    settings.token().ifPresent(token -> request.setHeader("Authorization", "Bearer " + token));
-    String user = settings.url().getUserInfo();
-    if (user != null && settings.token().isEmpty()) {
-      byte[] pair = (user.contains(":") ? user : user + ":").getBytes(StandardCharsets.UTF_8);
-      request.setHeader("Authorization", "Basic " + Base64.getEncoder().encodeToString(pair));
-    }
+    settings.receiver().authorization().ifPresent(it -> request.setHeader("Authorization", it));
     ClassicHttpResponse answer;
     CompletableFuture<Boolean> deadline = cancelAfter(request, Connector.TIMEOUT_MS);
     try {

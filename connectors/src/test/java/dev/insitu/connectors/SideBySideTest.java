@@ -1,5 +1,6 @@
 package dev.insitu.connectors;
 
+import dev.insitu.host.config.HttpEndpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -135,7 +136,7 @@ class SideBySideTest {
     URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
     WebhookSettings settings =
         new WebhookSettings(
-            url, Optional.empty(), "", AlertChoice.ALL, true, Optional.empty(), atOnce);
+            new HttpEndpoint(url, Optional.empty(), Optional.empty()), "", AlertChoice.ALL, true, atOnce);
     return new ConnectorRunner(
         List.of(new Webhook(settings, 0, coordinator, this::progressOf)),
         () -> true,

@@ -1417,6 +1417,11 @@ components:
         stream: {type: string}
         deadLetters: {type: string}
         rename: {type: object, properties: {}, additionalProperties: {type: string}}
+        registry:
+          type: object
+          description: The schema registry, for Avro and Protobuf.
+          required: [url]
+          properties: {url: {type: string}, token: {type: string}, authority: {type: string}}
         timeUnit: {type: string}
         timeFormat: {type: string}
         timeZone: {type: string}

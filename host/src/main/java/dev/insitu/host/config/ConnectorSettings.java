@@ -90,7 +90,7 @@ public record ConnectorSettings(
               name,
               all.get("site").text(),
               all.get("client"),
-              all.allow(with(KafkaSettings.SOURCE_FIELDS, "type", "client", "site")));
+              all.allow(with(KafkaSettings.SOURCE_FIELDS, "type", "client", "site")), readsFiles);
       default ->
           throw type.mistake(
               "this is no type of connector",
@@ -148,7 +148,7 @@ public record ConnectorSettings(
     List<ConnectorSettings> all = new ArrayList<>();
     for (Setting item : items) {
       String topic = item.allow(with(KafkaSettings.SOURCE_FIELDS)).get("topic").text();
-      all.add(source(site + "." + topic, site, client, item));
+      all.add(source(site + "." + topic, site, client, item, true));
     }
     for (int i = 0; i < all.size(); i++) {
       if (all.stream().limit(i).anyMatch(all.get(i)::sharesTopicWith)
@@ -165,7 +165,7 @@ public record ConnectorSettings(
     String progressName = name.equals(WEBHOOK) ? "" : name.equals(NAMED_WEBHOOK) ? WEBHOOK : name;
     WebhookSettings webhook = WebhookSettings.read(setting, progressName, readsFiles);
     ObjectNode json = ((ObjectNode) setting.tree()).without("name");
-    webhook.authority().ifPresent(text -> json.put("authority", text));
+    webhook.receiver().inline(json);
     return new ConnectorSettings(
         name, "", text(WEBHOOK, json), Optional.of(webhook), Optional.empty());
   }
@@ -181,14 +181,16 @@ public record ConnectorSettings(
   }
 
   private static ConnectorSettings source(
-      String name, String site, Setting client, Setting source) {
+      String name, String site, Setting client, Setting source, boolean readsFiles) {
     ObjectNode json = ((ObjectNode) source.tree()).put("site", site).set("client", client.tree());
+    KafkaSettings kafka = KafkaSettings.ofSource(client, source, readsFiles);
+    kafka.sources().get(0).registry().ifPresent(it -> it.inline(json.withObjectProperty("registry")));
     return new ConnectorSettings(
         name,
         site,
         text(KAFKA_SOURCE, json),
         Optional.empty(),
-        Optional.of(KafkaSettings.ofSource(client, source)));
+        Optional.of(kafka));
   }
 
   /** Equal settings have the same text, in whatever order they were written. */
@@ -236,10 +238,14 @@ public record ConnectorSettings(
 
   /** What must not reach a log. */
   public Stream<String> secrets() {
-    return webhook.flatMap(WebhookSettings::token).stream();
+    return Stream.concat(webhook.map(WebhookSettings::receiver).stream(), registries()).flatMap(it -> it.token().stream());
   }
 
-  /** The settings without their secrets. All of a URL but its host is often one. */
+  private Stream<HttpEndpoint> registries() {
+    return sources().flatMap(source -> source.registry().stream());
+  }
+
+  /** The settings without their secrets. */
   public ObjectNode shown() {
     ObjectNode shown;
     try {
@@ -247,21 +253,8 @@ public record ConnectorSettings(
     } catch (JsonProcessingException impossible) {
       throw new IllegalStateException("the settings of " + name + " are no JSON");
     }
-    webhook.ifPresent(
-        it -> {
-          URI url = it.url();
-          String origin =
-              url.getScheme()
-                  + "://"
-                  + url.getHost()
-                  + (url.getPort() < 0 ? "" : ":" + url.getPort());
-          shown.put(
-              "url",
-              url.toString().replaceFirst("/$", "").equals(origin)
-                  ? url.toString()
-                  : origin + "/" + HIDDEN);
-          it.token().ifPresent(any -> shown.put("token", HIDDEN));
-        });
+    webhook.ifPresent(it -> it.receiver().hide(shown));
+    registries().forEach(it -> it.hide(shown.withObjectProperty("registry")));
     kafka.stream()
         .flatMap(it -> it.client().keySet().stream())
         .filter(property -> !SHOWN_PROPERTIES.contains(property))
