@@ -50,7 +50,8 @@ class ConnectorsTest {
       {"site": {"kafka": {"client": {"bootstrap.servers": "%1$s"},
                           "sources": [{"topic": "calls", "stream": "calls", "deadLetters": "dead"}]}},
        "coordinator": {"kafka": {"client": {"bootstrap.servers": "%1$s"}, "alerts": "alerts"},
-                       "webhook": {"url": "%2$s", "token": "%3$s"}}}
+                       "webhook": {"url": "%2$s", "token": "%3$s"},
+                       "webhooks": [{"name": "ordered", "url": "%4$s", "token": "%3$s", "atOnce": 1}]}}
       """;
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
@@ -69,11 +70,15 @@ class ConnectorsTest {
     ExecutorService thread = Executors.newSingleThreadExecutor();
     try (Broker broker = new Broker(root.resolve("kafka"));
         Receiver receiver = new Receiver();
+        Receiver ordered = new Receiver();
         LocalCluster prepared =
             LocalCluster.prepare(root.resolve("cluster"), shape, System.err::println)) {
       cluster = prepared;
       broker.create("calls", "dead", "alerts");
-      connect(JSON.readTree(CONNECTIONS.formatted(broker.address, receiver.url(), Receiver.TOKEN)));
+      connect(
+          JSON.readTree(
+              CONNECTIONS.formatted(
+                  broker.address, receiver.url(), Receiver.TOKEN, ordered.url())));
       cluster.startAll(System.err::println);
       Future<?> load = thread.submit(() -> produce(broker));
       for (int round = 0; round < ROUNDS; round++) {
@@ -91,6 +96,9 @@ class ConnectorsTest {
       List<JsonNode> alerts = checkEventsAndAlerts();
       checkTopics(broker, alerts);
       checkWebhook(receiver, alerts);
+      checkWebhook(ordered, alerts);
+      assertThat(ordered.accepted.stream().distinct().map(event -> event.get("data")))
+          .isEqualTo(alerts);
       checkLogs();
       checkLagsEnd();
     } finally {

@@ -1,33 +1,34 @@
 package dev.insitu.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.protobuf.CodedOutputStream;
 import com.sun.net.httpserver.HttpExchange;
-import java.util.Map;
-import java.nio.file.Path;
-import java.util.List;
+import com.sun.net.httpserver.HttpServer;
 import dev.insitu.host.config.Address;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Timeout;
-import java.nio.file.Files;
+import dev.insitu.lab.cluster.ClusterSpec;
 import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.protocol.catalog.Plan;
-import java.util.stream.IntStream;
 import java.io.ByteArrayOutputStream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import org.junit.jupiter.api.Tag;
-import dev.insitu.lab.cluster.ClusterSpec;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicInteger;
-import org.apache.kafka.clients.producer.ProducerRecord;
 import java.io.IOException;
-import org.apache.kafka.clients.producer.KafkaProducer;
-import static org.assertj.core.api.Assertions.assertThat;
-import com.sun.net.httpserver.HttpServer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.apache.avro.Schema;
 import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecordBuilder;
 import org.apache.avro.io.EncoderFactory;
-import com.google.protobuf.CodedOutputStream;
+import org.apache.kafka.clients.producer.KafkaProducer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Avro and Protobuf in one topic of a real broker, with real processes and a stand-in registry. */
 @Tag("slow")
@@ -36,7 +37,8 @@ class RegistrySourceTest {
   private static final String AVRO =
       """
       {"type": "record", "name": "Call", "fields": [{"name": "src", "type": "string"}, {"name": "n", "type": "long"}]}""";
-  private static final String PROTO = "syntax = \"proto3\"; message Call { string src = 1; int64 n = 2; }";
+  private static final String PROTO =
+      "syntax = \"proto3\"; message Call { string src = 1; int64 n = 2; }";
   private static final String SOURCE =
       """
       {"type": "kafka-source", "site": "s0", "client": {"bootstrap.servers": "%s"}, "topic": "calls", "stream": "calls",
@@ -48,23 +50,37 @@ class RegistrySourceTest {
   @Test
   @Timeout(300)
   void eachRecordIsSavedOnceThroughAnOutageOfTheRegistry(@TempDir Path root) throws Exception {
-    Path rules = Files.writeString(root.resolve("rules.sql"), "CREATE STREAM calls (caller TEXT, n INT);");
+    Path rules =
+        Files.writeString(root.resolve("rules.sql"), "CREATE STREAM calls (caller TEXT, n INT);");
     HttpServer registry = HttpServer.create(Address.loopback(0).resolve(), 0);
     registry.createContext("/schemas/ids/", this::answer);
     registry.start();
     try (Broker broker = new Broker(root.resolve("kafka"));
-        LocalCluster nodes = LocalCluster.up(root.resolve("cluster"), new ClusterSpec(1, rules, Plan.ADAPTIVE), System.err::println)) {
+        LocalCluster nodes =
+            LocalCluster.up(
+                root.resolve("cluster"),
+                new ClusterSpec(1, rules, Plan.ADAPTIVE),
+                System.err::println)) {
       broker.create("calls", "dead");
       produce(broker);
       TestCluster cluster = new TestCluster(root.resolve("cluster"), nodes);
-      String source = SOURCE.formatted(broker.address, Address.loopback(registry.getAddress().getPort()));
+      String source =
+          SOURCE.formatted(broker.address, Address.loopback(registry.getAddress().getPort()));
 
-      assertThat(cluster.run("connectors", "put", "calls", cluster.file("calls.json", source), "--json").out()).doesNotContain("registrys-token");
+      assertThat(
+              cluster
+                  .run("connectors", "put", "calls", cluster.file("calls.json", source), "--json")
+                  .out())
+          .doesNotContain("registrys-token");
 
       Caller site = new Caller(nodes.token(), List.of(nodes.node("s0a").url()));
       Caller.await(() -> site.events().size() >= RECORDS && !broker.read("dead").isEmpty());
-      assertThat(site.events().stream().map(it -> it.get("caller").asText() + " " + it.get("n")).sorted())
-          .isEqualTo(IntStream.range(0, RECORDS).mapToObj(n -> "+" + n + " " + n).sorted().toList());
+      assertThat(
+              site.events().stream()
+                  .map(it -> it.get("caller").asText() + " " + it.get("n"))
+                  .sorted())
+          .isEqualTo(
+              IntStream.range(0, RECORDS).mapToObj(n -> "+" + n + " " + n).sorted().toList());
       assertThat(broker.read("dead"))
           .map(letter -> new String(letter.headers().lastHeader("insitu-reason").value(), UTF_8))
           .allMatch(reason -> reason.startsWith("the value does not fit its schema 1"));
@@ -75,7 +91,8 @@ class RegistrySourceTest {
 
   private void produce(Broker broker) throws IOException {
     Map<String, Object> settings = Map.of("bootstrap.servers", broker.address);
-    try (var producer = new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
+    try (var producer =
+        new KafkaProducer<>(settings, new ByteArraySerializer(), new ByteArraySerializer())) {
       for (int n = 0; n < RECORDS; n++) {
         var unused = producer.send(new ProducerRecord<>("calls", valueOf(n)));
       }
@@ -97,7 +114,9 @@ class RegistrySourceTest {
       out.flush();
     } else if (n % 3 == 1) {
       new GenericDatumWriter<>(avro)
-          .write(new GenericRecordBuilder(avro).set("src", "+" + n).set("n", (long) n).build(), EncoderFactory.get().directBinaryEncoder(bytes, null));
+          .write(
+              new GenericRecordBuilder(avro).set("src", "+" + n).set("n", (long) n).build(),
+              EncoderFactory.get().directBinaryEncoder(bytes, null));
     } else {
       bytes.write("{\"src\": \"+%d\", \"n\": %1$d}".formatted(n).getBytes(UTF_8));
     }
@@ -112,6 +131,12 @@ class RegistrySourceTest {
     call.sendResponseHeaders(serves ? 200 : 503, 0);
     Caller.JSON.writeValue(
         call.getResponseBody(),
-        serves ? Map.of("schemaType", List.of("PROTOBUF", "AVRO", "JSON").get(id), "schema", List.of(PROTO, AVRO, "{}").get(id)) : Map.of());
+        serves
+            ? Map.of(
+                "schemaType",
+                List.of("PROTOBUF", "AVRO", "JSON").get(id),
+                "schema",
+                List.of(PROTO, AVRO, "{}").get(id))
+            : Map.of());
   }
 }

@@ -1,8 +1,8 @@
 package dev.insitu.connectors;
 
-import dev.insitu.connectors.registry.SchemaRegistry;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.SiteApi;
+import dev.insitu.connectors.registry.SchemaRegistry;
 import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.ingest.Intake;
@@ -85,7 +85,10 @@ public final class KafkaSource implements Connector {
     this.frames =
         source
             .registry()
-            .<RecordValue.Frames>map(it -> new SchemaRegistry(it, it.authority().map(any -> WebhookClient.trusting(it)))::jsonOf)
+            .<RecordValue.Frames>map(
+                it ->
+                    new SchemaRegistry(it, it.authority().map(any -> WebhookClient.trusting(it)))
+                        ::jsonOf)
             .orElse(RecordValue.Frames.PLAIN);
   }
 

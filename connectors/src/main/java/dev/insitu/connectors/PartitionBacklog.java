@@ -233,7 +233,11 @@ final class PartitionBacklog {
     return refusal != null
         ? PartitionBatch.refusing(records.get(0), refusal)
         : PartitionBatch.of(
-            records.subList(0, Math.min(mostRecords, records.size())), intake, frames, trail, refusedRows);
+            records.subList(0, Math.min(mostRecords, records.size())),
+            intake,
+            frames,
+            trail,
+            refusedRows);
   }
 
   /** The letters for what the site has refused. A reader that fails to write them must stop. */
@@ -241,7 +245,9 @@ final class PartitionBacklog {
     List<PartitionBatch.DeadLetter> letters = new ArrayList<>(unwritten);
     for (ConsumerRecord<byte[], byte[]> record : readAgain) {
       letters.add(
-          PartitionBatch.of(List.of(record), intake, frames, ReadTrail.NONE, Map.of()).deadLetters().stream()
+          PartitionBatch.of(List.of(record), intake, frames, ReadTrail.NONE, Map.of())
+              .deadLetters()
+              .stream()
               .findAny()
               .orElseGet(() -> new PartitionBatch.DeadLetter(record, REASON_HAS_PASSED)));
     }

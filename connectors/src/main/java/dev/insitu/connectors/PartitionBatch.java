@@ -1,8 +1,8 @@
 package dev.insitu.connectors;
 
-import dev.insitu.connectors.registry.UnreadableValue;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.connectors.registry.UnreadableValue;
 import dev.insitu.ingest.BadBatch;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
@@ -107,11 +107,7 @@ record PartitionBatch(
           byte[] json = RecordValue.unwrap(value, intake.stream(), frames);
           size = Math.max(size, json.length);
           events.addAll(
-              BatchFormat.decodeRecord(
-                  json,
-                  intake.withUntimedMs(untimedMs),
-                  own,
-                  extras::add));
+              BatchFormat.decodeRecord(json, intake.withUntimedMs(untimedMs), own, extras::add));
           notes.addAll(taken + 1, own);
         }
       } catch (BadBatch | UnreadableValue bad) {

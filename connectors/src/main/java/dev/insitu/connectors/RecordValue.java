@@ -1,6 +1,5 @@
 package dev.insitu.connectors;
 
-import dev.insitu.connectors.registry.UnreadableValue;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,6 +12,7 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
+import dev.insitu.connectors.registry.UnreadableValue;
 import dev.insitu.rules.Schema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -61,7 +61,10 @@ final class RecordValue {
   static byte[] unwrap(byte[] value, Schema stream, Frames frames) throws UnreadableValue {
     byte[] json = value;
     if (value.length >= FRAME_BYTES && value[0] == 0) {
-      json = frames.jsonOf(ByteBuffer.wrap(value).getInt(1), Arrays.copyOfRange(value, FRAME_BYTES, value.length));
+      json =
+          frames.jsonOf(
+              ByteBuffer.wrap(value).getInt(1),
+              Arrays.copyOfRange(value, FRAME_BYTES, value.length));
       if (!begins(json, OBJECT)) {
         throw new UnreadableValue(
             "the record has a Schema Registry frame but no JSON object; for Avro and Protobuf, give the source a registry");

@@ -1,8 +1,8 @@
 package dev.insitu.connectors;
 
-import dev.insitu.host.config.HttpEndpoint;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.insitu.host.config.HttpEndpoint;
 import dev.insitu.host.config.WebhookSettings;
 import java.io.IOException;
 import java.net.SocketException;
@@ -11,7 +11,6 @@ import java.security.GeneralSecurityException;
 import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.time.Duration;
-import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;

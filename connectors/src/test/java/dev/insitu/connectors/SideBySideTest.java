@@ -1,6 +1,5 @@
 package dev.insitu.connectors;
 
-import dev.insitu.host.config.HttpEndpoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -9,6 +8,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.insitu.api.routes.FakeCoordinator;
 import dev.insitu.host.config.AlertChoice;
+import dev.insitu.host.config.HttpEndpoint;
 import dev.insitu.host.config.WebhookSettings;
 import dev.insitu.protocol.message.Command;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
@@ -136,7 +136,11 @@ class SideBySideTest {
     URI url = URI.create("http://localhost:" + receiver.getAddress().getPort());
     WebhookSettings settings =
         new WebhookSettings(
-            new HttpEndpoint(url, Optional.empty(), Optional.empty()), "", AlertChoice.ALL, true, atOnce);
+            new HttpEndpoint(url, Optional.empty(), Optional.empty()),
+            "",
+            AlertChoice.ALL,
+            true,
+            atOnce);
     return new ConnectorRunner(
         List.of(new Webhook(settings, 0, coordinator, this::progressOf)),
         () -> true,

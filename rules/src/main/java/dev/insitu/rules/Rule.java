@@ -232,6 +232,14 @@ public record Rule(
   }
 
   Rule renamed(String otherName, String otherText) {
+    return with(otherName, otherText, action);
+  }
+
+  Rule withoutAction(String otherText) {
+    return with(name, otherText, Optional.empty());
+  }
+
+  private Rule with(String otherName, String otherText, Optional<Action> otherAction) {
     return new Rule(
         otherName,
         stream,
@@ -246,7 +254,7 @@ public record Rule(
         totals,
         fromNow,
         severity,
-        action);
+        otherAction);
   }
 
   /** Whether it has SETTLE, so that each window is judged once, when it falls due. */

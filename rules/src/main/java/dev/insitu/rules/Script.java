@@ -32,6 +32,18 @@ public record Script(
     return new Script(streams, others, lists, tables);
   }
 
+  /** The same script, whose rules have no THEN. */
+  public Script withoutActions() {
+    return with(
+        rules.stream()
+            .map(
+                rule ->
+                    rule.action().isEmpty()
+                        ? rule
+                        : rule.withoutAction(ScriptReader.withoutAction(rule.text())))
+            .toList());
+  }
+
   /** The statements that a cluster is founded on, besides the streams. */
   public List<String> foundingTexts() {
     return Stream.concat(tables.stream().map(TableSchema::text), rules.stream().map(Rule::text))

@@ -1,24 +1,25 @@
 package dev.insitu.connectors.registry;
 
-import java.time.LocalDate;
-import java.time.format.DateTimeFormatter;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import java.io.EOFException;
 import java.io.IOException;
-import java.util.Collection;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
-import java.math.BigDecimal;
-import java.io.EOFException;
-import static java.nio.charset.StandardCharsets.UTF_8;
-import java.time.Instant;
-import com.fasterxml.jackson.core.JsonGenerator;
-import org.jspecify.annotations.Nullable;
-import java.time.ZoneOffset;
 import java.nio.charset.CharacterCodingException;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.ZoneOffset;
+import java.time.format.DateTimeFormatter;
+import java.util.Collection;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes Avro records as JSON. It walks the schema itself, since the library's reader allocates
@@ -44,7 +45,8 @@ final class AvroValues implements SchemaRegistry.Transcoder {
     }
   }
 
-  private static void write(Schema type, BinaryDecoder in, int mostBytes, JsonGenerator json) throws IOException {
+  private static void write(Schema type, BinaryDecoder in, int mostBytes, JsonGenerator json)
+      throws IOException {
     switch (type.getType()) {
       case RECORD -> {
         json.writeStartObject();
@@ -64,7 +66,9 @@ final class AvroValues implements SchemaRegistry.Transcoder {
       }
       case ARRAY -> {
         json.writeStartArray();
-        for (long left = in.readArrayStart(); left > 0; left = left == 1 ? in.arrayNext() : left - 1) {
+        for (long left = in.readArrayStart();
+            left > 0;
+            left = left == 1 ? in.arrayNext() : left - 1) {
           write(type.getElementType(), in, mostBytes, json);
         }
         json.writeEndArray();
@@ -83,13 +87,18 @@ final class AvroValues implements SchemaRegistry.Transcoder {
     }
   }
 
-  private static void write(@Nullable LogicalType meaning, long number, JsonGenerator json) throws IOException {
+  private static void write(@Nullable LogicalType meaning, long number, JsonGenerator json)
+      throws IOException {
     String name = meaning == null ? "" : meaning.getName();
-    long timeMs = Math.floorDiv(number, name.endsWith("-micros") ? 1_000 : name.endsWith("-nanos") ? 1_000_000 : 1);
+    long timeMs =
+        Math.floorDiv(
+            number, name.endsWith("-micros") ? 1_000 : name.endsWith("-nanos") ? 1_000_000 : 1);
     if (name.startsWith("timestamp-")) {
       json.writeNumber(timeMs);
     } else if (name.startsWith("local-timestamp-")) {
-      json.writeString(DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(Instant.ofEpochMilli(timeMs).atOffset(ZoneOffset.UTC)));
+      json.writeString(
+          DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
+              Instant.ofEpochMilli(timeMs).atOffset(ZoneOffset.UTC)));
     } else if (name.equals("date")) {
       json.writeString(LocalDate.ofEpochDay(number).toString());
     } else {
@@ -97,7 +106,8 @@ final class AvroValues implements SchemaRegistry.Transcoder {
     }
   }
 
-  private static void write(@Nullable LogicalType meaning, byte[] bytes, JsonGenerator json) throws IOException {
+  private static void write(@Nullable LogicalType meaning, byte[] bytes, JsonGenerator json)
+      throws IOException {
     if (meaning instanceof LogicalTypes.Decimal decimal && bytes.length <= MOST_DECIMAL_BYTES) {
       json.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()));
     } else {
@@ -108,7 +118,10 @@ final class AvroValues implements SchemaRegistry.Transcoder {
   /** Strict, because a replacement character would quietly merge different keys. */
   private static String text(BinaryDecoder in, int mostBytes) throws IOException {
     try {
-      return UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes(in, in.readLong(), mostBytes))).toString();
+      return UTF_8
+          .newDecoder()
+          .decode(ByteBuffer.wrap(bytes(in, in.readLong(), mostBytes)))
+          .toString();
     } catch (CharacterCodingException malformed) {
       throw new IOException("a text is not UTF-8");
     }

@@ -1,11 +1,5 @@
 package dev.insitu.connectors.registry;
 
-import java.util.List;
-import java.util.LinkedHashMap;
-import java.util.Map;
-import java.util.Set;
-import java.util.Objects;
-import java.util.Locale;
 import com.google.protobuf.AnyProto;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
@@ -28,6 +22,12 @@ import com.squareup.wire.schema.internal.parser.OneOfElement;
 import com.squareup.wire.schema.internal.parser.ProtoFileElement;
 import com.squareup.wire.schema.internal.parser.ProtoParser;
 import com.squareup.wire.schema.internal.parser.TypeElement;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 
 /** Makes descriptors of .proto files, with as much as it takes to read their messages. */
 final class ProtoFiles {
@@ -40,7 +40,9 @@ final class ProtoFiles {
           AnyProto.getDescriptor());
 
   private static final Set<String> SCALARS =
-      Set.of("double float int32 int64 uint32 uint64 sint32 sint64 fixed32 fixed64 sfixed32 sfixed64 bool string bytes".split(" ", -1));
+      Set.of(
+          "double float int32 int64 uint32 uint64 sint32 sint64 fixed32 fixed64 sfixed32 sfixed64 bool string bytes"
+              .split(" ", -1));
 
   private ProtoFiles() {}
 
@@ -60,7 +62,8 @@ final class ProtoFiles {
     return describe("the schema", text, files);
   }
 
-  private static FileDescriptor describe(String name, String text, Map<String, FileDescriptor> known) {
+  private static FileDescriptor describe(
+      String name, String text, Map<String, FileDescriptor> known) {
     ProtoFileElement parsed = ProtoParser.Companion.parse(Location.get(name), text);
     boolean isProto3 = parsed.getSyntax() == Syntax.PROTO_3;
     FileDescriptorProto.Builder file =
@@ -79,7 +82,8 @@ final class ProtoFiles {
       }
     }
     try {
-      return FileDescriptor.buildFrom(file.build(), known.values().toArray(FileDescriptor[]::new), true);
+      return FileDescriptor.buildFrom(
+          file.build(), known.values().toArray(FileDescriptor[]::new), true);
     } catch (DescriptorValidationException unsound) {
       throw new IllegalArgumentException(unsound.getMessage(), unsound);
     }
@@ -108,12 +112,16 @@ final class ProtoFiles {
     return message;
   }
 
-  private static void addOneOf(String name, List<FieldElement> fields, DescriptorProto.Builder message) {
-    fields.forEach(field -> message.addField(field(field, message).setOneofIndex(message.getOneofDeclCount())));
+  private static void addOneOf(
+      String name, List<FieldElement> fields, DescriptorProto.Builder message) {
+    fields.forEach(
+        field ->
+            message.addField(field(field, message).setOneofIndex(message.getOneofDeclCount())));
     message.addOneofDeclBuilder().setName(name);
   }
 
-  private static FieldDescriptorProto.Builder field(FieldElement parsed, DescriptorProto.Builder owner) {
+  private static FieldDescriptorProto.Builder field(
+      FieldElement parsed, DescriptorProto.Builder owner) {
     ProtoType type = ProtoType.get(parsed.getType());
     String typeName = parsed.getType();
     if (type.isMap()) {
@@ -134,7 +142,10 @@ final class ProtoFiles {
 
   private static FieldDescriptorProto.Builder field(String name, int number, String type) {
     FieldDescriptorProto.Builder field =
-        FieldDescriptorProto.newBuilder().setName(name).setNumber(number).setLabel(FieldDescriptorProto.Label.LABEL_OPTIONAL);
+        FieldDescriptorProto.newBuilder()
+            .setName(name)
+            .setNumber(number)
+            .setLabel(FieldDescriptorProto.Label.LABEL_OPTIONAL);
     return SCALARS.contains(type)
         ? field.setType(FieldDescriptorProto.Type.valueOf("TYPE_" + type.toUpperCase(Locale.ROOT)))
         : field.setTypeName(type);
@@ -142,7 +153,9 @@ final class ProtoFiles {
 
   private static EnumDescriptorProto.Builder values(EnumElement parsed) {
     EnumDescriptorProto.Builder values = EnumDescriptorProto.newBuilder().setName(parsed.getName());
-    parsed.getConstants().forEach(it -> values.addValueBuilder().setName(it.getName()).setNumber(it.getTag()));
+    parsed
+        .getConstants()
+        .forEach(it -> values.addValueBuilder().setName(it.getName()).setNumber(it.getTag()));
     return values;
   }
 }

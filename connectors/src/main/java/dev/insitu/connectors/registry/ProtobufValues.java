@@ -1,10 +1,7 @@
 package dev.insitu.connectors.registry;
 
-import com.google.protobuf.ByteString;
-import java.time.Instant;
-import java.io.IOException;
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.util.List;
+import com.google.protobuf.ByteString;
 import com.google.protobuf.CodedInputStream;
 import com.google.protobuf.Descriptors.Descriptor;
 import com.google.protobuf.Descriptors.EnumValueDescriptor;
@@ -13,6 +10,9 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DynamicMessage;
 import com.google.protobuf.Message;
 import com.google.protobuf.Timestamp;
+import java.io.IOException;
+import java.time.Instant;
+import java.util.List;
 
 /**
  * Writes Protobuf messages as JSON, under their fields' own names. A field that can't tell its
@@ -58,7 +58,8 @@ final class ProtobufValues implements SchemaRegistry.Transcoder {
     json.writeEndObject();
   }
 
-  private static void writeAll(FieldDescriptor field, Object values, JsonGenerator json) throws IOException {
+  private static void writeAll(FieldDescriptor field, Object values, JsonGenerator json)
+      throws IOException {
     if (field.isMapField()) {
       List<FieldDescriptor> parts = field.getMessageType().getFields();
       json.writeStartObject();
@@ -78,7 +79,8 @@ final class ProtobufValues implements SchemaRegistry.Transcoder {
     }
   }
 
-  private static void write(FieldDescriptor field, Object value, JsonGenerator json) throws IOException {
+  private static void write(FieldDescriptor field, Object value, JsonGenerator json)
+      throws IOException {
     switch (field.getType()) {
       case MESSAGE, GROUP -> write((Message) value, json);
       case ENUM -> json.writeString(((EnumValueDescriptor) value).getName());

@@ -1,34 +1,35 @@
 package dev.insitu.connectors.registry;
 
-import com.fasterxml.jackson.core.JsonFactory;
-import java.util.HashSet;
-import java.util.concurrent.ExecutionException;
-import java.io.IOException;
-import java.net.URI;
-import dev.insitu.host.config.HttpEndpoint;
-import java.util.Optional;
-import java.time.Duration;
-import java.util.LinkedHashMap;
-import java.util.concurrent.TimeUnit;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.util.Objects;
-import java.util.Set;
-import java.util.concurrent.TimeoutException;
-import java.net.URLEncoder;
-import java.util.HashMap;
 import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
-import java.io.UncheckedIOException;
-import java.util.concurrent.CompletableFuture;
-import javax.net.ssl.SSLContext;
-import java.io.InterruptedIOException;
-import java.io.ByteArrayOutputStream;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.util.Map;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.insitu.host.config.HttpEndpoint;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
+import java.net.URI;
+import java.net.URLEncoder;
+import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
-import java.net.http.HttpClient;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import javax.net.ssl.SSLContext;
 
 /**
  * Reads values by the schemas of a registry with Confluent's interface, and asks for each once. A
@@ -43,7 +44,9 @@ public final class SchemaRegistry {
   /** A few bytes can stand for millions of empty items. */
   private static final int MOST_JSON_BYTES = 1 << 20;
 
-  /** The code by which a registry says that it has no such schema, and not that the URL is wrong. */
+  /**
+   * The code by which a registry says that it has no such schema, and not that the URL is wrong.
+   */
   private static final int NO_SUCH_SCHEMA = 40403;
 
   /** A copy of the registry may not have a new schema yet. */
@@ -53,7 +56,9 @@ public final class SchemaRegistry {
 
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final JsonFactory WRITERS =
-      JsonFactory.builder().streamWriteConstraints(StreamWriteConstraints.builder().maxNestingDepth(100).build()).build();
+      JsonFactory.builder()
+          .streamWriteConstraints(StreamWriteConstraints.builder().maxNestingDepth(100).build())
+          .build();
 
   /** Writes one value as a JSON object. */
   interface Transcoder {
@@ -90,7 +95,11 @@ public final class SchemaRegistry {
         reader = fetch(schemaId);
       } catch (IOException failure) {
         throw new UncheckedIOException(
-            new IOException("the schema registry at %s: %s".formatted(endpoint, Objects.requireNonNullElse(failure.getMessage(), "it can't be reached"))));
+            new IOException(
+                "the schema registry at %s: %s"
+                    .formatted(
+                        endpoint,
+                        Objects.requireNonNullElse(failure.getMessage(), "it can't be reached"))));
       }
       if (readers.size() == MOST_KEPT) {
         readers.clear();
@@ -119,7 +128,8 @@ public final class SchemaRegistry {
       return value -> transcode(transcoder, value, id);
     } catch (RuntimeException | StackOverflowError unusable) {
       return value -> {
-        throw new UnreadableValue("the schema %d can't be used: %s".formatted(id, shortened(unusable)));
+        throw new UnreadableValue(
+            "the schema %d can't be used: %s".formatted(id, shortened(unusable)));
       };
     }
   }
@@ -140,15 +150,20 @@ public final class SchemaRegistry {
   }
 
   /** Each comes after those that it refers to. */
-  private void addReferences(JsonNode schema, Map<String, String> texts, Set<String> seen) throws IOException, UnreadableValue {
+  private void addReferences(JsonNode schema, Map<String, String> texts, Set<String> seen)
+      throws IOException, UnreadableValue {
     for (JsonNode reference : schema.path("references")) {
       String name = reference.path("name").asText();
       if (seen.add(name)) {
         if (seen.size() > MOST_REFERENCES) {
           throw new UnreadableValue("its schema refers to over " + MOST_REFERENCES + " others");
         }
-        String subject = URLEncoder.encode(reference.path("subject").asText(), UTF_8).replace("+", "%20");
-        JsonNode other = get("/subjects/%s/versions/%d?deleted=true".formatted(subject, reference.path("version").asInt()));
+        String subject =
+            URLEncoder.encode(reference.path("subject").asText(), UTF_8).replace("+", "%20");
+        JsonNode other =
+            get(
+                "/subjects/%s/versions/%d?deleted=true"
+                    .formatted(subject, reference.path("version").asInt()));
         addReferences(other, texts, seen);
         texts.put(name, other.path("schema").asText());
       }
@@ -160,11 +175,17 @@ public final class SchemaRegistry {
     String base = endpoint.origin() + endpoint.url().getRawPath().replaceFirst("/$", "");
     HttpRequest.Builder request = HttpRequest.newBuilder(URI.create(base + path));
     endpoint.authorization().ifPresent(it -> request.header("Authorization", it));
-    CompletableFuture<HttpResponse<String>> call = http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
+    CompletableFuture<HttpResponse<String>> call =
+        http.sendAsync(request.build(), HttpResponse.BodyHandlers.ofString());
     try {
       HttpResponse<String> answer = call.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
-      JsonNode body = answer.body().stripLeading().startsWith("{") ? JSON.readTree(answer.body()) : JSON.createObjectNode();
-      if (answer.statusCode() == 200 ? !body.has("schema") : body.path("error_code").asInt() != NO_SUCH_SCHEMA) {
+      JsonNode body =
+          answer.body().stripLeading().startsWith("{")
+              ? JSON.readTree(answer.body())
+              : JSON.createObjectNode();
+      if (answer.statusCode() == 200
+          ? !body.has("schema")
+          : body.path("error_code").asInt() != NO_SUCH_SCHEMA) {
         throw new IOException("it answered %d, without a schema".formatted(answer.statusCode()));
       }
       return body;
@@ -180,13 +201,15 @@ public final class SchemaRegistry {
     }
   }
 
-  private static byte[] transcode(Transcoder transcoder, byte[] value, int id) throws UnreadableValue {
+  private static byte[] transcode(Transcoder transcoder, byte[] value, int id)
+      throws UnreadableValue {
     ByteArrayOutputStream bytes =
         new ByteArrayOutputStream(2 * value.length + 64) {
           @Override
           public synchronized void write(byte[] more, int from, int length) {
             if (size() + length > MOST_JSON_BYTES) {
-              throw new IllegalArgumentException("it would take over " + MOST_JSON_BYTES + " bytes as JSON");
+              throw new IllegalArgumentException(
+                  "it would take over " + MOST_JSON_BYTES + " bytes as JSON");
             }
             super.write(more, from, length);
           }
@@ -194,13 +217,16 @@ public final class SchemaRegistry {
     try (JsonGenerator json = WRITERS.createGenerator(bytes)) {
       transcoder.write(value, json.enable(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN));
     } catch (IOException | RuntimeException malformed) {
-      throw new UnreadableValue("the value does not fit its schema %d: %s".formatted(id, shortened(malformed)));
+      throw new UnreadableValue(
+          "the value does not fit its schema %d: %s".formatted(id, shortened(malformed)));
     }
     return bytes.toByteArray();
   }
 
   private static String shortened(Throwable failure) {
-    String reason = Objects.requireNonNullElse(failure.getMessage(), "it ends too early, or is nested too deeply");
+    String reason =
+        Objects.requireNonNullElse(
+            failure.getMessage(), "it ends too early, or is nested too deeply");
     return reason.substring(0, Math.min(200, reason.length()));
   }
 }

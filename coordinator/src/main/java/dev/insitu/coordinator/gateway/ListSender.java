@@ -7,6 +7,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.ExpireListEntries;
+import dev.insitu.protocol.proto.ListEdits;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHeld;
 import dev.insitu.protocol.proto.ListHolding;
@@ -17,6 +18,7 @@ import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.protocol.proto.NoteListsHeld;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -76,6 +78,7 @@ public final class ListSender {
   private final ArrayDeque<Due> due = new ArrayDeque<>();
 
   private final List<AlertProposer.Ticket> tickets = new ArrayList<>();
+  private final Map<ListTransfer.Span, ListEdits> recentEdits = new HashMap<>();
   private long reviewedChanges = -1;
   private long reviewedMs = Time.MIN_TIME;
   private long polledMs = Time.MIN_TIME;
@@ -99,7 +102,7 @@ public final class ListSender {
             .lists
             .computeIfAbsent(
                 holding.getList(),
-                unused -> new ListTransfer(alertLog.lists(), holding, follower.window))
+                unused -> new ListTransfer(alertLog.lists(), holding, follower.window, recentEdits))
             .onAcknowledged(holding, nowMs);
       }
     }
@@ -117,6 +120,7 @@ public final class ListSender {
     if (changes != reviewedChanges || Math.abs(nowMs - reviewedMs) >= REVIEW_EVERY_MS) {
       reviewedChanges = changes;
       reviewedMs = nowMs;
+      recentEdits.clear();
       review(lines, nowMs, awakeMs);
       tickets.removeIf(AlertProposer.Ticket::isDone);
       if (tickets.isEmpty()) {

@@ -19,6 +19,7 @@ import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,20 +35,35 @@ final class ListTransfer {
   /** An update with so many of the longest entries takes 34 kB. */
   private static final int EXPIRIES_AT_ONCE = 128;
 
+  /**
+   * A site is brought up to date at most once in each such period. While rules keep adding entries,
+   * those share an update's headers, and all sites need the same update.
+   */
+  private static final long EDITS_EVERY_MS = 500;
+
+  /** Names the edits that bring any site from one version to another. */
+  record Span(String list, long run, ListVersion from, ListVersion to) {}
+
   private record Sent(long atMs, int bytes) {}
 
   private final ListHandler lists;
   private ListHolding holding;
   private final SiteWindow window;
 
+  /** What has lately been read for any of the gateway's sites. */
+  private final Map<Span, ListEdits> recent;
+
   /** The unacknowledged updates, the oldest first. */
   private final ArrayDeque<Sent> sent = new ArrayDeque<>();
 
   private long sentRun;
   private int nextPiece;
+  private long editedPeriod = Long.MIN_VALUE;
   private long patienceMs = FIRST_PATIENCE_MS;
 
-  ListTransfer(ListHandler lists, ListHolding holding, SiteWindow window) {
+  ListTransfer(
+      ListHandler lists, ListHolding holding, SiteWindow window, Map<Span, ListEdits> recent) {
+    this.recent = recent;
     this.window = window;
     this.lists = lists;
     this.holding = holding;
@@ -93,7 +109,10 @@ final class ListTransfer {
       patienceMs = Math.min(LAST_PATIENCE_MS, 2 * patienceMs);
       giveUp();
     }
-    if (!window.hasRoom() || (!sent.isEmpty() && (sentRun == 0 || !bulk))) {
+    long period = Math.floorDiv(nowMs, EDITS_EVERY_MS);
+    if (period == editedPeriod
+        || !window.hasRoom()
+        || (!sent.isEmpty() && (sentRun == 0 || !bulk))) {
       return null;
     }
     ListRows rows = lists.rows(holding.getList());
@@ -119,6 +138,9 @@ final class ListTransfer {
           update.getPiece().getChanges().size()
               + update.getEdits().getChanges().size()
               + update.getExpiries().getSerializedSize();
+      if (update.getEdits().getComplete() && run.getId() == 0 && held().getNumber() > 0) {
+        editedPeriod = period;
+      }
       sent.add(new Sent(nowMs, bytes));
       window.onSent(bytes);
       return update.setList(holding.getList()).build();
@@ -200,6 +222,11 @@ final class ListTransfer {
       return ListUpdate.newBuilder()
           .setEdits(edits.setTo(head.getFirst().getVersion()).setChanges(changes.toBytes()));
     }
+    sentRun = 0;
+    Span span = new Span(head.getName(), run.getId(), from, head.getVersion());
+    if (recent.containsKey(span)) {
+      return ListUpdate.newBuilder().setEdits(recent.get(span));
+    }
     rows.scanFeed(
         from.getNumber(),
         edit -> {
@@ -220,11 +247,12 @@ final class ListTransfer {
       edits.setAllExpiries(
           run.getId() != 0 && head.getBaseVersion().getNumber() >= head.getExpiriesSentFrom());
     }
-    sentRun = 0;
     // An upload that was committed during the scan has taken rows away.
-    return rows.head().getBase().equals(head.getBase())
-        ? ListUpdate.newBuilder().setEdits(edits.setChanges(changes.toBytes()))
-        : null;
+    if (!rows.head().getBase().equals(head.getBase())) {
+      return null;
+    }
+    recent.put(span, edits.setChanges(changes.toBytes()).build());
+    return ListUpdate.newBuilder().setEdits(recent.get(span));
   }
 
   private boolean lacksExpiries(ListHead head) {

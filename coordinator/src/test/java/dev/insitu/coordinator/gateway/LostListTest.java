@@ -234,7 +234,8 @@ class LostListTest {
             .setList("hot")
             .setHeld(log.lists().head("hot").getVersion())
             .setLacksExpiriesAfter("");
-    ListTransfer transfer = new ListTransfer(log.lists(), holding.build(), new SiteWindow());
+    ListTransfer transfer =
+        new ListTransfer(log.lists(), holding.build(), new SiteWindow(), new HashMap<>());
     Map<String, Long> sent = new HashMap<>();
     while (transfer.hasWork()) {
       ListExpiries more = Objects.requireNonNull(transfer.next(true, 3_000)).getExpiries();
@@ -266,7 +267,8 @@ class LostListTest {
     assertThat(rows.page(rows.head(), "", 9)).hasSize(isEditedSince ? 1 : 0);
     assertThat(rows.head().getVersion().getChangedMs()).isGreaterThan(LOST.getChangedMs());
     ListHolding holding = ListHolding.newBuilder().setList("hot").setHeld(LOST).build();
-    ListUpdate update = new ListTransfer(log.lists(), holding, new SiteWindow()).next(true, 8_000);
+    ListUpdate update =
+        new ListTransfer(log.lists(), holding, new SiteWindow(), new HashMap<>()).next(true, 8_000);
     assertThat(Objects.requireNonNull(update).getPiece().getRun().getId()).isEqualTo(2);
   }
 

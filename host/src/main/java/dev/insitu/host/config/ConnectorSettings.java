@@ -5,7 +5,6 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import java.io.IOException;
-import java.net.URI;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -90,7 +89,8 @@ public record ConnectorSettings(
               name,
               all.get("site").text(),
               all.get("client"),
-              all.allow(with(KafkaSettings.SOURCE_FIELDS, "type", "client", "site")), readsFiles);
+              all.allow(with(KafkaSettings.SOURCE_FIELDS, "type", "client", "site")),
+              readsFiles);
       default ->
           throw type.mistake(
               "this is no type of connector",
@@ -184,13 +184,13 @@ public record ConnectorSettings(
       String name, String site, Setting client, Setting source, boolean readsFiles) {
     ObjectNode json = ((ObjectNode) source.tree()).put("site", site).set("client", client.tree());
     KafkaSettings kafka = KafkaSettings.ofSource(client, source, readsFiles);
-    kafka.sources().get(0).registry().ifPresent(it -> it.inline(json.withObjectProperty("registry")));
+    kafka
+        .sources()
+        .get(0)
+        .registry()
+        .ifPresent(it -> it.inline(json.withObjectProperty("registry")));
     return new ConnectorSettings(
-        name,
-        site,
-        text(KAFKA_SOURCE, json),
-        Optional.empty(),
-        Optional.of(kafka));
+        name, site, text(KAFKA_SOURCE, json), Optional.empty(), Optional.of(kafka));
   }
 
   /** Equal settings have the same text, in whatever order they were written. */
@@ -238,7 +238,8 @@ public record ConnectorSettings(
 
   /** What must not reach a log. */
   public Stream<String> secrets() {
-    return Stream.concat(webhook.map(WebhookSettings::receiver).stream(), registries()).flatMap(it -> it.token().stream());
+    return Stream.concat(webhook.map(WebhookSettings::receiver).stream(), registries())
+        .flatMap(it -> it.token().stream());
   }
 
   private Stream<HttpEndpoint> registries() {

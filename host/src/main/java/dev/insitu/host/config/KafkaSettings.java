@@ -17,12 +17,25 @@ import java.util.regex.Pattern;
 public record KafkaSettings(Map<String, String> client, List<Source> sources, List<Sink> alerts) {
   static final List<String> SINK_FIELDS = List.of("topic", "rules", "minSeverity");
   static final List<String> SOURCE_FIELDS =
-      List.of("topic", "stream", "deadLetters", "rename", "timeUnit", "timeFormat", "timeZone", "registry");
+      List.of(
+          "topic",
+          "stream",
+          "deadLetters",
+          "rename",
+          "timeUnit",
+          "timeFormat",
+          "timeZone",
+          "registry");
 
   private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
 
   /** A topic of events, and the topic for its records that can't be saved. */
-  public record Source(String topic, String stream, String deadLetters, RowForm form, Optional<HttpEndpoint> registry) {
+  public record Source(
+      String topic,
+      String stream,
+      String deadLetters,
+      RowForm form,
+      Optional<HttpEndpoint> registry) {
     public Source(String topic, String stream, String deadLetters) {
       this(topic, stream, deadLetters, RowForm.PLAIN, Optional.empty());
     }
@@ -44,7 +57,10 @@ public record KafkaSettings(Map<String, String> client, List<Source> sources, Li
             topic(source.get("topic")),
             source.get("stream").text(),
             topic(source.get("deadLetters")),
-            form(source), source.find("registry").map(it -> HttpEndpoint.read(it.allow("url", "token", "authority"), readsFiles)));
+            form(source),
+            source
+                .find("registry")
+                .map(it -> HttpEndpoint.read(it.allow("url", "token", "authority"), readsFiles)));
     return new KafkaSettings(properties(client), List.of(read), List.of());
   }
 

@@ -1,20 +1,9 @@
 package dev.insitu.host.config;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
 import java.net.URI;
-import java.net.http.HttpRequest;
-import java.nio.file.Files;
-import java.security.cert.Certificate;
-import java.security.cert.CertificateException;
-import java.security.cert.CertificateFactory;
 import java.util.List;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
 
 /**
  * Where a coordinator posts the alerts.
@@ -23,7 +12,8 @@ import java.util.stream.Collectors;
  * @param fromOldest whether it also gets the records that were raised before it was set
  * @param mostAtOnce how many records of different keys may be on their way
  */
-public record WebhookSettings(HttpEndpoint receiver, String name, AlertChoice choice, boolean fromOldest, int mostAtOnce) {
+public record WebhookSettings(
+    HttpEndpoint receiver, String name, AlertChoice choice, boolean fromOldest, int mostAtOnce) {
   static final List<String> FIELDS =
       List.of("url", "token", "rules", "minSeverity", "from", "authority", "atOnce");
 
@@ -41,7 +31,6 @@ public record WebhookSettings(HttpEndpoint receiver, String name, AlertChoice ch
         name,
         AlertChoice.read(setting),
         setting.find("from").map(WebhookSettings::isOldest).orElse(false),
-        
         setting.find("atOnce").map(it -> it.integer(1, MOST_AT_ONCE)).orElse(USUAL_AT_ONCE));
   }
 

@@ -108,7 +108,7 @@ public final class Replay {
     this.world =
         new World(
             World.topology(sites, settings.coordinators(), settings.beatMs()),
-            withoutUnique(script),
+            withoutUnique(script).withoutActions(),
             settings.plan(),
             false,
             true,

@@ -9,6 +9,7 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.syntax.grammar.RulesParser;
+import dev.insitu.rules.syntax.grammar.RulesParser.ActionContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ArgumentsContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ColumnContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateListContext;
@@ -156,6 +157,13 @@ public final class ScriptReader {
         .flatMap(words -> words)
         .distinct()
         .toList();
+  }
+
+  public static String withoutAction(String text) {
+    ActionContext action = parser(text).singleRule().createRule().action();
+    return action == null
+        ? text
+        : text.substring(0, text.offsetByCodePoints(0, action.getStart().getStartIndex())) + ";";
   }
 
   public static boolean isListName(String name) {
