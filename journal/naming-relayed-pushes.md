@@ -47,7 +47,7 @@ Each gateway there has about 16 pushes in a beat, so packets are most of its byt
 - The log refuses an alert that passes over a newer event of a site that it leaves out. A voter without the events can't decide that, and all must decide alike.
 - It needs a second durable store, with its own repair after a lost disk.
 
-A variant sends the third voter only entries that are committed already, without their events. That costs its readers no time. But that voter can then lead, or be the source of a snapshot, so it needs the same repair. We did not build it.
+A variant sends the third voter only entries that are committed already, without their events. That costs its readers no time. But that voter can then lead, or be the source of a snapshot, so it needs the same repair. [We built it later](sparing-the-third-location.md).
 
 ## How a push is named
 Every coordinator applies the same blocks in the same order. A message names the position of the last block that its sender had, and a push is the count of its site's events that follow it up to there.

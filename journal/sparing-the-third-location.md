@@ -34,3 +34,63 @@ Only the first was ever run. Three things made the last one small:
 - A proposer knows its entry by its bytes, and a team that has just stopped may get its own back abridged.
 - The scrub repairs a rotten entry from a peer, and stopped the member if the sizes differed.
 - A new leader guessed that a follower's log ends where its own does. The spared voter is now a round trip behind, and a wrong guess costs two more. The leader takes the end that the follower gave during the election.
+
+## Bytes
+`rig --cores 2 --members 1 --lose 2=s7 --matches 20 --seed 8601`, seconds 20 to 40, one run each on eight idle cores:
+
+| wire bytes per 1,000 events between locations | 1f8eb5500 | spared |
+| --- | --- | --- |
+| blocks | 176 | 86 |
+| outlines | | 1.4 |
+| the feed | 77 | 76 |
+| counted events | 25 | 35 |
+| alerts and pending windows | 19 | 18 |
+| headers | 55 | 60 |
+| all | 353 | 277 |
+
+Counted events grew, since those for the spared voter can no longer be named by a block that it has just had.
+
+**A change of the standby pays back what was saved in the last hour.** After the location's loss in that run, the new standby fetched 9.2 MB in 40 s, and sparing had saved 9.1. A page is coded by itself, and still takes only about 7 bytes an event.
+It is sorted by site and time, which makes up for the keys that it has not learned.
+
+Two runs lost the active location in the storm. In one, 8 of 2,000 planted matches were late, by up to 450 ms, and in the other none of 1,500 was. The one late alert that the rig took apart was raised after 1,935 ms, and committed in 154.
+1f8eb5500 had late ones in a like run on the same day, raised after 1,944 ms.
+
+## The commit
+At the full size a commit took 150 ms at the peak, where a round trip is 80. On the rig it takes 93, so the cause had to grow with the load. We had three guesses.
+
+| guess | the test | outcome |
+| --- | --- | --- |
+| TCP's window shrinks between the beats' bursts, or its pacing spreads them over a round trip. | 140 kB in each beat through two network namespaces that were 80 ms apart, with BBR, Cubic and Reno | Wrong: 81 ms, and 84 to 87 for nine in ten. |
+| An entry passes about 25 threads, and each waits for a core behind the shards. | The rig's shard threads got time slices of 20 ms, so that others preempt them. It changed every 8 s. | No gain on two cores: 94 ms against 93. |
+| One thread of the leader codes the entries for both followers. | Three voters with real stores in one process on eight idle cores, 80 ms apart. Each beat had 20,000 events: a burst of 21 full entries, and 45 small ones as alerts bring. | That thread took 10 to 11 µs for an event, or 45% of a core, nearly all in the bursts. |
+
+| from the append until the leader has applied it, in ms; two runs of 10 s each | half | 90% | 99% |
+| --- | --- | --- | --- |
+| small entries, both followers get all | 88, 87 | 121, 112 | 202, 232 |
+| **small entries, one is spared** | 86, 86 | 98, 94 | 117, 111 |
+| full entries, both get all | 109, 101 | 138, 128 | 161, 175 |
+| **full entries, one is spared** | 98, 97 | 107, 108 | 125, 118 |
+
+So sparing is the mend too. The leader's thread still takes 7 to 8 µs, and the profile of the coder is flat. Two smaller changes were not measured alone:
+
+- A mirror's append waited on its lead behind the entries that were being applied. It now goes to the log from the link's thread.
+- Our first rule sent entries whole once a commit was 100 ms late. A burst could cause that, and the second copy then made it longer. While the standby keeps accepting entries, it now gets 300 ms.
+
+## Mirrors of a distant voter
+When a team's lead was dead, its two mirrors got their entries uncoded from another location: 1,400 bytes per 1,000 events at the full size, which the report counted on the sites' lines. They are now coded as between voters.
+Within a location they stay plain, since the coder takes 4 µs for an event.
+
+## Pushes that went in full
+From second 545 of the third full run, the feed doubled or tripled for 5 s at a time. That is what follows when a standby drops named pushes and asks again. We could not tell why it did, and suspect that its log took over 200 ms for a burst.
+It now waits for up to a second while that log moves.
+
+## What stands in the way
+Each push and each claim now crosses between locations once, at about what it takes on its line. That is the floor for a standby that has all keys and is the second copy.
+
+| | the measurement | what might mend it |
+| --- | --- | --- |
+| The feed carries each claim again. | On a carrier's first minutes at 1,000 sites, claims took 2,320 bytes per 1,000 events on the lines and 2,350 in the feed. | Feed only the keys that have more than one claim, and let a promoted team count one unknown claim for each other key until it has loaded them. That is a cold load of most keys at each takeover. |
+| A claim is mostly its key. | Sorting the claims of 5 s together would save about 3 bits of 32, by our sum. | It would put the standby 5 s behind, so we did not try it. |
+| The spared voter gets the counted events of each alert that leaves out a site. | Over 20 of the rig's 277 bytes, with one site away | Fetch them as the blocks' events are fetched. |
+| Each entry takes two packets to each follower. | Headers are 60 of those 277, and were 33 at the full size's peak. | Joining the spared voter's appends of 50 ms would save about 5 at that peak, and delay its readers. |
