@@ -12,6 +12,8 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **Files and connectors**
 - [A file's rows bring ids](ids-of-rows.md), in place of the sender's guesses.
+- [Connectors of the whole cluster, keys side by side, a generated client, and schema registries](connectors-of-the-cluster.md).
+- [Acting on alerts](acting-on-alerts.md), and what a switch's lookup costs.
 - [Where a webhook starts, and what a 409 to a repeat means](webhook-start-and-409.md).
 
 **Bytes on the wire**

@@ -55,8 +55,8 @@ final class ActionMonitor {
 
   private Stream<ActionTally> tallies() {
     return state.rules().stream()
-        .map(RuleVersion::rule)
-        .filter(rule -> rule.action().isPresent() && !Shadow.isShadow(rule.name()))
-        .map(rule -> state.actionTallies().of(rule.name()));
+        .map(version -> version.rule().name())
+        .filter(rule -> !Shadow.isShadow(rule))
+        .map(state.actionTallies()::of);
   }
 }
