@@ -1,7 +1,6 @@
 package dev.insitu.server.coordinator;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
-import dev.insitu.alertlog.catalog.RuleVersion;
 import dev.insitu.protocol.list.ActionResults;
 import dev.insitu.protocol.proto.ActionTally;
 import dev.insitu.rules.Shadow;

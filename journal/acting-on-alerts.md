@@ -1,0 +1,37 @@
+# Acting on alerts
+
+To bar a phone, a user needed a webhook and a script. That took 54 s for 100 phones, and a switch could not ask its own site about any of them.
+
+## Who adds the entry
+
+| option | why, or why not |
+| --- | --- |
+| a connector that follows the log | The alert exists before its entry, and a failover repeats or loses the step between. |
+| the shard's owner, in the same entry as its alert | The log refuses a second alert for a match, and would have to refuse the edit with it. Two owners can't share one limit. |
+| **the state machine, as it publishes the alert** | Chosen. It is one write, nothing more crosses between locations, and a standby needs no switch. |
+
+The outcome is a part of the stored record, in a new form. A row beside the record would have needed its own retention, backup and restore.
+
+The limit has a row for each new entry, by number. Entry n may be made if entry n − limit is an hour old, which is one read whatever the limit is.
+
+## A cleared phone stays cleared
+
+A list keeps only the last edit of each entry, and an upload drops those. So a removal has a row of its own, which outlasts later actions, expiries and uploads.
+An upload can't note all that it drops, since no command may take time in proportion to its list. Instead each action leaves a mark, and a marked entry that is missing after an upload was removed by it.
+
+A restored log has lost those rows. That is why no window from before its gap acts.
+
+**Is an action a user's change?** It has to be, or a log that had lost only actions would not take them back from the sites. But a restore keeps a list that a user has changed since the backup.
+So in a new cluster, one bar before the operator got to `insitu restore` would have kept the whole backed-up list out. Such a list is now restored under its actions.
+
+## Is a member behind?
+
+Comparing the last beat's time with the clock needs no message, but believes the clocks, and a deposed leader would look current. A member passes a barrier of its log instead, and answers for a second after it asked for that.
+It does so four times a second while it is being asked, and not at all otherwise.
+
+Lookups run on the HTTP thread. A version of a list never changes, but three things beneath it did: the table of edits, a copy that takes the place of its layers, and the pages. The first two now need no lock, and the pages take one for each small copy.
+
+## Wrong guesses
+
+- `simulate` runs the real state machine, so it acted, which it must not. It now takes `THEN` off its rules.
+- The ordeal's first check replayed the log one command at a time, and reported lists as lost. The log's verdict on an alert depends on its entry's index, so the replay had other alerts. It now keeps the entries whole.
