@@ -33,3 +33,6 @@ Three things gave way, in this order:
 
 An earlier try had `--roll-call 10:310`, so 1.35 million events a second. It ran on 10 cores until the ten sites became slow, and then collapsed as in the first point. We stopped it, after a profiler that we started in the active team had caused a takeover.
 So the standing claims of 300 million phones and the 200 rules were not reached. The two tries and the rehearsal took 92 core-hours.
+
+## The second run: questions
+Sites now take a small allowance at once where keys are seldom seen, passes skip the keys that have only standing claims, and a teammate's link has room for all its sites. Does the surge hold, also through a location's loss? And what do 200 rules cost?

@@ -125,3 +125,7 @@ When its third was ready, 47 s after its death, it was dealt its shards back, an
 | The last report comes 200 ms after the typical one. | Its machine had lost a third to a half of its time. | Only machines of our own can show what is left of that. |
 | A commit takes two round trips' time. | 150 ms, against 80 | Not traced. |
 | The log's blocks cost almost twice the pushes. | 262 of 597 bytes at the peak | [One durable copy at the standby](naming-relayed-pushes.md). |
+
+## The fourth run: question
+A returning member now copies from its teammates, the third location is spared the sites' events, and slow sites cost less. Does the same schedule now keep every promise, and what has each phase gained?
+The sites get 40 machines instead of 32, since starved ones hid the coordinators' share of the late alerts.
