@@ -1,6 +1,5 @@
 package dev.insitu.host.config;
 
-
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;

@@ -1,6 +1,5 @@
 package dev.insitu.site.store;
 
-
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.PackedEvents;
