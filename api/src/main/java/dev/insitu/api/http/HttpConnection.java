@@ -194,14 +194,17 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
     }
   }
 
-  /** The kernel nearly always takes it at once, which spares it a deadline. */
+  /** The kernel nearly always takes it at once, which spares it a deadline and a turn. */
   private void sendSmall(FullHttpResponse answer) {
     abandon = NOTHING;
     lastSentBytes = Math.max(1, answer.content().readableBytes());
     ChannelFuture written = context.writeAndFlush(answer);
-    if (!written.isDone()) {
-      awaitClient();
+    if (written.isSuccess() && !decoder.hasMore()) {
+      // The next request has to wait for its socket's turn anyway.
+      onAnswered();
+      return;
     }
+    awaitClient();
     written.addListener(sent -> goOn(sent.isSuccess(), this::onAnswered));
   }
 

@@ -68,11 +68,16 @@ final class RequestDecoder extends HttpRequestDecoder {
     context.channel().config().setAutoRead(false);
   }
 
+  /** Whether bytes of a further request have been read. */
+  boolean hasMore() {
+    return actualReadableBytes() > 0;
+  }
+
   /** Goes on with the bytes that have been read already. Never call it from within a read. */
   void resume() {
     paused = false;
     context.channel().config().setAutoRead(true);
-    if (actualReadableBytes() > 0) {
+    if (hasMore()) {
       try {
         channelRead(context, Unpooled.EMPTY_BUFFER);
       } catch (Exception failure) {

@@ -67,10 +67,8 @@ final class Router {
     try {
       QueryStringDecoder uri =
           QueryStringDecoder.builder().semicolonIsNormalChar(true).build(escaped(target));
-      segments =
-          Arrays.stream(uri.rawPath().split("/", -1))
-              .map(QueryStringDecoder::decodeComponent)
-              .toList();
+      segments = Arrays.asList(uri.rawPath().split("/", -1));
+      segments.replaceAll(QueryStringDecoder::decodeComponent);
       query = uri.parameters();
     } catch (IllegalArgumentException malformed) {
       throw Problem.badRequest("the address has a % that two hexadecimal digits don't follow");
