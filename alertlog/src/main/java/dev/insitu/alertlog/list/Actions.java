@@ -104,7 +104,7 @@ public final class Actions implements AlertHandler.Actor {
       lists.addLater(batch, list, entry, old != null, nowMs);
     }
     long version = lists.head(list).getVersion().getNumber();
-    lists.pasts().noteActed(batch, list, alert.key(), version, removedMs);
+    lists.pasts().noteAdded(batch, list, alert.key(), version, removedMs);
     ActionOutcome.Builder outcome =
         outcome(isNew ? Result.ADDED : stays ? Result.PRESENT : Result.EXTENDED)
             .setListVersion(version);

@@ -23,21 +23,30 @@ final class EntryPasts {
   }
 
   /**
-   * An upload removes the entries that actions have added, unless its file has them.
+   * An upload removes the entries that its file lacks. It cannot note each, since no command's work
+   * grows with its list. So the upload before it is asked, and for earlier ones the worst is
+   * assumed.
    *
    * @return {@link Time#MIN_TIME} if nobody has
    */
   long removedMs(ListHead head, String entry, boolean isListed) {
     EntryPast past = of(head.getName(), entry);
     ListVersion upload = head.getBaseVersion();
-    if (!isListed && past.getActedIn() > 0 && past.getActedIn() < upload.getNumber()) {
-      return upload.getChangedMs();
+    long notedMs = past.hasRemovedMs() ? past.getRemovedMs() : Time.MIN_TIME;
+    if (isListed) {
+      return notedMs;
+    } else if ((past.getAddedIn() > 0 && past.getAddedIn() < upload.getNumber())
+        || (notedMs < head.getReplacedMadeMs()
+            && new ListRows(store, head.getName()).lastUploadLeftOut(head, entry))) {
+      return Math.max(notedMs, upload.getChangedMs());
     }
-    return past.hasRemovedMs() ? past.getRemovedMs() : Time.MIN_TIME;
+    return head.hasUnknownRemovalsUntilMs()
+        ? Math.max(notedMs, head.getUnknownRemovalsUntilMs())
+        : notedMs;
   }
 
-  void noteActed(Batch batch, String list, String entry, long version, long removedMs) {
-    EntryPast.Builder past = EntryPast.newBuilder().setActedIn(version);
+  void noteAdded(Batch batch, String list, String entry, long version, long removedMs) {
+    EntryPast.Builder past = EntryPast.newBuilder().setAddedIn(version);
     write(batch, list, entry, removedMs == Time.MIN_TIME ? past : past.setRemovedMs(removedMs));
   }
 
@@ -48,8 +57,8 @@ final class EntryPasts {
   void noteExpired(Batch batch, String list, String entry) {
     EntryPast past = of(list, entry);
     if (past.hasRemovedMs()) {
-      write(batch, list, entry, past.toBuilder().clearActedIn());
-    } else if (past.getActedIn() > 0) {
+      write(batch, list, entry, past.toBuilder().clearAddedIn());
+    } else if (past.getAddedIn() > 0) {
       batch.delete(STATE, key(list, entry));
     }
   }

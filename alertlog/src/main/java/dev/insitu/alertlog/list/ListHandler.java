@@ -1,5 +1,6 @@
 package dev.insitu.alertlog.list;
 
+import dev.insitu.protocol.proto.ListRun;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
@@ -103,7 +104,8 @@ public final class ListHandler implements StateHandler {
     if (head.hasFirst()
         && sites.siteList().names().stream()
             .allMatch(site -> heldBy(site, head.getName()).getNumber() > 0)) {
-      if (head.getFirst().getUpload().getId() != head.getBase().getId()) {
+      if (!ListRows.isFirst(head, head.getBase().getId())
+          && !ListRows.isFirst(head, head.getReplaced().getId())) {
         dropRuns(batch, head.getName(), head.getFirst().getUpload().getId());
       }
       heads.put(batch, head.getName(), head.toBuilder().clearFirst().build());
@@ -217,6 +219,7 @@ public final class ListHandler implements StateHandler {
     } else if (head.getUpload() != begin.getUpload()
         && head.getFirst().getUpload().getId() != begin.getUpload()
         && head.getEmptying().getBase().getId() != begin.getUpload()
+        && head.getReplaced().getId() != begin.getUpload()
         && head.getBase().getId() != begin.getUpload()) {
       dropRuns(batch, head.getName(), head.getUpload());
       heads.put(
@@ -312,9 +315,7 @@ public final class ListHandler implements StateHandler {
           }
           return true;
         });
-    if (head.getBase().getId() != head.getFirst().getUpload().getId()) {
-      dropRuns(batch, head.getName(), head.getBase().getId());
-    }
+    retireBase(batch, head, next);
     batch.deleteRange(
         STATE, rows.feedKey(0, NOTHING), rows.feedKey(floor.getNumber() + 1, NOTHING));
     batch.deleteRange(STATE, rows.versionKey(-1), rows.versionKey(floor.getNumber()));
@@ -333,6 +334,34 @@ public final class ListHandler implements StateHandler {
         next.setBaseVersion(version),
         version,
         FirstFilling.newBuilder().setUpload(next.getBase()));
+  }
+
+  /** If rules act on the list, its old upload stays until the next, for {@link EntryPasts}. */
+  private void retireBase(Batch batch, ListHead head, ListHead.Builder next) {
+    long madeMs = head.getBaseVersion().getChangedMs();
+    next.clearReplaced().clearReplacedMadeMs();
+    if (head.hasReplaced()) {
+      next.setUnknownRemovalsUntilMs(madeMs);
+      dropUnlessFirst(batch, head, head.getReplaced());
+    }
+    if (head.getBase().getChanges() > 0 && isActedOn(head.getName())) {
+      next.setReplaced(head.getBase()).setReplacedMadeMs(madeMs);
+    } else {
+      dropUnlessFirst(batch, head, head.getBase());
+    }
+  }
+
+  private void dropUnlessFirst(Batch batch, ListHead head, ListRun upload) {
+    if (!ListRows.isFirst(head, upload.getId())) {
+      dropRuns(batch, head.getName(), upload.getId());
+    }
+  }
+
+  private boolean isActedOn(String list) {
+    return catalog.ruleSet().named().values().stream()
+        .flatMap(rule -> rule.running().stream())
+        .flatMap(version -> version.rule().action().stream())
+        .anyMatch(action -> action.list().equals(list));
   }
 
   /** A restore's emptying has the date of the change that it brings back. */
@@ -421,6 +450,10 @@ public final class ListHandler implements StateHandler {
     }
     if (!entry.getPresent() && level().allows(FeatureLevel.V15)) {
       pasts.noteRemoved(batch, head.getName(), entry.getText(), atMs);
+    } else if (entry.getRule().isEmpty() && level().allows(FeatureLevel.V15)) {
+      long removedMs = pasts.removedMs(head.build(), entry.getText(), wasListed);
+      long version = entry.getVersion().getNumber();
+      pasts.noteAdded(batch, head.getName(), entry.getText(), version, removedMs);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.alertlog.list;
 
+import java.util.function.IntFunction;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -161,6 +162,19 @@ public final class ListRows {
   }
 
   public byte[] piece(long run, int number) {
+    byte[] piece = storedPiece(run, number);
+    ListHead head = head();
+    if (head.getReplaced().getId() == (run & ~1L) && !isFirst(head, run & ~1L)) {
+      throw new Replaced();
+    }
+    return piece;
+  }
+
+  static boolean isFirst(ListHead head, long upload) {
+    return head.getFirst().getUpload().getId() == upload;
+  }
+
+  private byte[] storedPiece(long run, int number) {
     byte[] piece = store.get(STATE, pieceKey(run, number));
     if (piece == null) {
       throw new Replaced();
@@ -193,10 +207,23 @@ public final class ListRows {
   }
 
   Optional<Change> find(ListRun run, byte[] entry) {
+    return find(run, entry, number -> piece(run.getId(), number));
+  }
+
+  private Optional<Change> find(ListRun run, byte[] entry, IntFunction<byte[]> pieces) {
     int number = pieceOf(run, entry);
     ChangeReader reader =
-        new ChangeReader(number < run.getPieces() ? piece(run.getId(), number) : NOTHING);
+        new ChangeReader(number < run.getPieces() ? pieces.apply(number) : NOTHING);
     return reader.seek(entry, entry.length) ? Optional.of(reader.change()) : Optional.empty();
+  }
+
+  /** Whether the last upload lacks an entry that the one before it has, if that is kept. */
+  boolean lastUploadLeftOut(ListHead head, String text) {
+    byte[] entry = text.getBytes(UTF_8);
+    ListRun replaced = head.getReplaced();
+    return head.hasReplaced()
+        && find(replaced, entry, number -> storedPiece(replaced.getId(), number)).isPresent()
+        && find(head.getBase(), entry).isEmpty();
   }
 
   /** The first piece that ends at or after the entry, or else the number of pieces. */

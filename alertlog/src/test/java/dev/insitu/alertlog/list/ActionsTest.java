@@ -1,5 +1,6 @@
 package dev.insitu.alertlog.list;
 
+import dev.insitu.protocol.proto.EditList;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.ADDED;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.EXTENDED;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.INVALID_KEY;
@@ -9,6 +10,7 @@ import static dev.insitu.protocol.proto.ActionOutcome.Result.PRESENT;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.REMOVED;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.RESTORED;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.alertlog.TestLog;
 import dev.insitu.alertlog.change.AuditTrail;
@@ -182,6 +184,42 @@ class ActionsTest {
     assertThat(act("brief", "gone", T + 50, T + 200)).isEqualTo(REMOVED);
     assertThat(act("brief", "kept", T + 50, T + 200)).isEqualTo(PRESENT);
     assertThat(act("brief", "new", T + 50, T + 200)).isEqualTo(ADDED);
+  }
+
+  @Test
+  void aPutRemovesWhatAPersonOrAnEarlierPutHadAdded() {
+    upload(2, "uploaded", T);
+    log.apply(
+        ListCommands.edit(
+            EditList.newBuilder()
+                .setList(LIST)
+                .setAtMs(T + 10)
+                .setEntry(ListEntry.newBuilder().setText("added").setPresent(true))));
+    upload(4, "other", T + 100);
+
+    assertThat(act("brief", "uploaded", T + 99, T + 200)).isEqualTo(REMOVED);
+    assertThat(act("brief", "added", T + 99, T + 200)).isEqualTo(REMOVED);
+    assertThat(act("brief", "new", T + 99, T + 200)).isEqualTo(ADDED);
+    assertThat(act("brief", "added", T + 100, T + 200)).isEqualTo(ADDED);
+    ListRows rows = log.state.lists().rows(LIST);
+    assertThat(rows.page(rows.head(), "", 9))
+        .map(ListEntry::getText)
+        .containsExactly("added", "new", "other");
+  }
+
+  @Test
+  void aWindowFromBeforeTheLastTwoPutsAddsNothing() {
+    upload(2, "first", T);
+    upload(4, "second", T + 100);
+    upload(6, "third", T + 200);
+
+    assertThat(act("lasting", "first", T + 99, T + 300)).isEqualTo(REMOVED);
+    assertThat(act("lasting", "unknown", T + 99, T + 300)).isEqualTo(REMOVED);
+    assertThat(act("lasting", "second", T + 199, T + 300)).isEqualTo(REMOVED);
+    assertThat(act("lasting", "first", T + 100, T + 300)).isEqualTo(ADDED);
+    assertThatThrownBy(() -> log.state.lists().rows(LIST).piece(4, 0))
+        .as("a reader of the list must not go on in the upload that is kept")
+        .isInstanceOf(ListRows.Replaced.class);
   }
 
   @Test

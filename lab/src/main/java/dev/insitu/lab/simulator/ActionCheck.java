@@ -48,8 +48,13 @@ final class ActionCheck implements StateHandler {
 
   private final Map<Place, Long> removedMs = new HashMap<>();
 
-  /** The entries that a put has dropped, which any later put drops again. */
+  /** The entries that a put has dropped, and on which no alert has acted since. */
   private final Set<Place> dropped = new HashSet<>();
+
+  private final Set<Place> everDropped = new HashSet<>();
+
+  /** When each list was put, the latest first. */
+  private final Map<String, List<Long>> putMs = new HashMap<>();
 
   private final Map<String, List<Long>> addedMs = new HashMap<>();
   private final Map<Result, Integer> results = new EnumMap<>(Result.class);
@@ -96,7 +101,9 @@ final class ActionCheck implements StateHandler {
     } else if (body.hasCommitListUpload()) {
       String list = body.getCommitListUpload().getList();
       ListVersion before = log.lists().head(list).getVersion();
-      afterCommand = () -> notePut(list, before);
+      List<ListEntry> listed =
+          log.lists().rows(list).page(log.lists().head(list), "", Integer.MAX_VALUE);
+      afterCommand = () -> notePut(list, before, listed);
     } else if (body.hasExpireListEntries()) {
       long atMs = body.getExpireListEntries().getAtMs();
       afterCommand =
@@ -120,17 +127,29 @@ final class ActionCheck implements StateHandler {
     }
   }
 
-  private void notePut(String list, ListVersion before) {
+  private void notePut(String list, ListVersion before, List<ListEntry> listed) {
     ListVersion after = log.lists().head(list).getVersion();
-    for (Place place : List.copyOf(owedUntilMs.keySet())) {
-      if (place.list().equals(list) && !after.equals(before) && find(place).isEmpty()) {
+    if (after.equals(before)) {
+      return;
+    }
+    putMs.computeIfAbsent(list, any -> new ArrayList<>()).add(0, after.getChangedMs());
+    for (ListEntry entry : listed) {
+      Place place = new Place(list, entry.getText());
+      if (find(place).isEmpty()) {
         owedUntilMs.remove(place);
         dropped.add(place);
+        everDropped.add(place);
+        removedMs.put(place, after.getChangedMs());
       }
     }
-    dropped.stream()
-        .filter(place -> place.list().equals(list) && !after.equals(before))
-        .forEach(place -> removedMs.put(place, after.getChangedMs()));
+  }
+
+  /** The log knows what the last put has dropped. Of the puts before, it knows only the time. */
+  private long mayCountAsRemovedMs(Place place) {
+    return putMs.getOrDefault(place.list(), List.of()).stream()
+        .skip(everDropped.contains(place) ? 0 : 1)
+        .findFirst()
+        .orElse(Time.MIN_TIME);
   }
 
   private void expect(Command.Alert alert) {
@@ -188,7 +207,7 @@ final class ActionCheck implements StateHandler {
               beforeMs <= nowMs
                   && countSince(runningMax(added), nowMs - HOUR_MS) >= action.mostPerHour();
           case INVALID_KEY -> !isValid;
-          case REMOVED -> isCleared;
+          case REMOVED -> isCleared || alert.endMs() < mayCountAsRemovedMs(place);
           case RESTORED -> alert.endMs() < lossMs;
           case LIST_UNAVAILABLE -> log.awaitsSiteSinceMs().isPresent() && lossMs > Time.MIN_TIME;
           case LIST_FULL, UNRECOGNIZED -> false;
