@@ -17,7 +17,9 @@ The limit has a row for each new entry, by number. Entry n may be made if entry 
 ## A cleared phone stays cleared
 
 A list keeps only the last edit of each entry, and an upload drops those. So a removal has a row of its own, which outlasts later actions, expiries and uploads.
-An upload can't note all that it drops, since no command may take time in proportion to its list. Instead each action leaves a mark, and a marked entry that is missing after an upload was removed by it.
+An upload can't note all that it drops, since no command may take time in proportion to its list. Instead each action or edit leaves a mark, and a marked entry that is missing after an upload was removed by it.
+That missed the entries which an earlier upload had brought. So a list that rules act on keeps its last upload but one, at twice the disk, and an action looks its key up there.
+A window from before the last two uploads adds nothing. Had its alert been on time, those uploads would have replaced its entry anyway.
 
 A restored log has lost those rows. That is why no window from before its gap acts.
 

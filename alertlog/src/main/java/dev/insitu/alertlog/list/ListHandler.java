@@ -1,6 +1,5 @@
 package dev.insitu.alertlog.list;
 
-import dev.insitu.protocol.proto.ListRun;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
@@ -27,6 +26,7 @@ import dev.insitu.protocol.proto.FirstFilling;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHeld;
+import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.StageListPiece;
 import java.util.Collection;

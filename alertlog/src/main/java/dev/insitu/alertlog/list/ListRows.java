@@ -1,6 +1,5 @@
 package dev.insitu.alertlog.list;
 
-import java.util.function.IntFunction;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -22,6 +21,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

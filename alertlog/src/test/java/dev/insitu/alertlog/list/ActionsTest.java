@@ -1,6 +1,5 @@
 package dev.insitu.alertlog.list;
 
-import dev.insitu.protocol.proto.EditList;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.ADDED;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.EXTENDED;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.INVALID_KEY;
@@ -22,6 +21,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ActionOutcome.Result;
 import dev.insitu.protocol.proto.ActionTally;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.FirstFilling;
 import dev.insitu.protocol.proto.ListEntry;
