@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.copy;
 
 /**
- * The room that is granted for a piece, and how many are asked for at once. It shrinks when answers
- * take longer than the quickest did, because pieces then queue somewhere, on the line or at the
- * owner, and alerts would wait behind them.
+ * The room that is granted for a piece, and how many are asked for at once. Both shrink when
+ * answers take longer than the quickest did, because pieces then queue somewhere, on the line or at
+ * the owner, and alerts would wait behind them.
  */
 final class CopyPace {
   static final int MOST_BYTES = 256 << 10;
@@ -18,26 +18,34 @@ final class CopyPace {
   /** With round trips of 80 ms, so many keep about two of the giver's cores busy. */
   private static final int MOST_SHARDS = 3 * FEWEST_SHARDS;
 
-  /** For each of the fewest shards. */
   private int bytes = LEAST_BYTES;
-
+  private int shards = FEWEST_SHARDS;
   private long quickestMs = Long.MAX_VALUE;
 
+  /** Until then, the room doubles with each round trip. */
+  private boolean hasQueued;
+
   int bytes() {
-    return Math.min(bytes, MOST_BYTES);
+    return bytes;
   }
 
   int shards() {
-    return FEWEST_SHARDS * bytes / bytes();
+    return shards;
   }
 
-  /** Only an answer that has used its room shows that there may be more. */
+  /** If larger pieces would bring no more, only further shards can. */
   void onAnswer(boolean isFull, long tookMs) {
     quickestMs = Math.min(quickestMs, tookMs);
-    if (tookMs - quickestMs > MOST_QUEUED_MS) {
+    boolean isSlow = tookMs - quickestMs > MOST_QUEUED_MS;
+    hasQueued |= isSlow;
+    if (isSlow && shards > FEWEST_SHARDS) {
+      shards = Math.max(FEWEST_SHARDS, shards - 2);
+    } else if (isSlow) {
       bytes = Math.max(LEAST_BYTES, bytes - bytes / 8);
-    } else if (isFull) {
-      bytes = Math.min(MOST_BYTES * MOST_SHARDS / FEWEST_SHARDS, bytes + bytes / 16);
+    } else if (isFull && bytes < MOST_BYTES) {
+      bytes = Math.min(MOST_BYTES, bytes + bytes / (hasQueued ? 16 : 8));
+    } else {
+      shards = Math.min(MOST_SHARDS, shards + 1);
     }
   }
 }

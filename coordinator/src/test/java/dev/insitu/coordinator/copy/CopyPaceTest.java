@@ -8,16 +8,14 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class CopyPaceTest {
-  private static final int PIECES_AT_ONCE = 6;
-
   /** Pieces queue on a line, and each is answered when all that are under way have passed it. */
   @ParameterizedTest
-  @ValueSource(ints = {10, 40, 100})
+  @ValueSource(ints = {10, 40, 100, 200})
   void aSlowLineIsKeptBusyWithAShortQueue(int mbits) {
     CopyPace pace = new CopyPace();
     long roundTripMs = 80;
     for (int answer = 0; answer < 1_000; answer++) {
-      long lineMs = (long) PIECES_AT_ONCE * pace.bytes() / (125 * mbits);
+      long lineMs = (long) pace.shards() * pace.bytes() / (125 * mbits);
       if (answer > 500) {
         assertThat(lineMs).isBetween(roundTripMs, 2 * roundTripMs);
       }
