@@ -37,6 +37,10 @@ We took the loss for one member's, because the three logs said 43, 21 and 0 shar
 No rate is enough for every surge, so the backlog must be cheap to keep. A report is now packed once it is relayed, and at once when the buffer is half full. A claim then takes about 25 bytes, and the same room holds eight million.
 The log now says why a member has lost shards, and tells each fall in their number.
 
+`rig --cores 3 --members 1 --phones 10000000 --heap 7000 --history 0 --storm ordinary --seconds 20` gives one gateway a full-size gateway's share. In one run each on 16 cores, the old standby was lost at second 3 and cold for 21 s, and the new one stayed warm.
+The run's bytes between locations fell from 1,609 to 856 per 1,000 events, and the active coordinator's heap from 1.9 to 1.3 GB. But 9 and 11 of 200 alerts were late, by up to 0.9 s, while the rig's sites lagged by 0.8 s. So the standby was not the cause of those.
+At the full size too, the late alerts came while the sites' machines were full, and took up to 15 s to acknowledge a batch.
+
 ## The copy's speed
 | limit for 30 million phones, which are about 1.3 GB packed and 240 MB coded | s |
 | --- | --- |
@@ -47,6 +51,8 @@ The log now says why a member has lost shards, and tells each fall in their numb
 
 The third run's 2 MB a second for each member were that window, and no processor or line. So the pace, which shrinks when answers queue, now goes on to 18 pieces at a time.
 Coding was 97% of the giver's work, and ran in the shard's turn, where its verdicts waited for it. It is now a task of the kind that gives way to live work, at both ends. Teammates do not code at all.
+
+Small copies were bound by round trips too: 64 shards, six at a time. The room now doubles with each round trip until an answer queues, and a shard that ends early lets another begin. By itself, that took a simulated standby of 100 keys from 4.0 to 3.3 s after the death, and one of 60,000 from 4.5 to 3.5 s.
 
 ## Results
 `rig --lose 2=s7 --matches 20 --history 200 --kill 3=active-first --down 15 --kill 36=active-location --seconds 62`, in turns on 32 idle cores with 10 million phones, and seeds 7301 to 7303.

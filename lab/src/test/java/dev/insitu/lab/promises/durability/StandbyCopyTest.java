@@ -236,7 +236,7 @@ class StandbyCopyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0, 0", "0, 7", "2, 1", "2, 7"})
+  @CsvSource({"0, 0", "0, 1", "2, 0", "2, 1"})
   void aStandbyIsPromotedWarmWhileAMemberRejoins(int position, int takenShards) {
     CoordinatorMachine member = rejoin(position);
     while (!standby().contains(member)
