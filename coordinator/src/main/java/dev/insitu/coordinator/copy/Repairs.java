@@ -42,7 +42,10 @@ final class Repairs {
         streams.all().stream()
             .filter(it -> (it.unfinished() & shards) != Shards.NONE && !contains(it))
             .toList();
-    boolean areHoles = owing.stream().allMatch(it -> it.unfinished() == it.recent.shards());
+    List<SiteStream> heard = owing.stream().filter(it -> it.heard).toList();
+    owing = heard.isEmpty() ? owing : heard;
+    boolean areHoles =
+        owing.stream().allMatch(it -> (it.loading() | it.replay.shards()) == Shards.NONE);
     return "This member of the standby must copy %d shards again, as %s, of %d sites such as %s"
         .formatted(
             Long.bitCount(shards),
