@@ -40,6 +40,7 @@ A key's 100 late matches of five calls took 9.0 s, and take 0.9 s. With one, two
 
 ## What is left
 - An owner that came during the cut knows no ceiling. Nor does a ceiling help if it is above nothing, or if the event came in the site's last second. That matters only if a list, a long text or an uncertain text rules the event out, as in 970000007709, since other such values go along with it. A push would have to [name the rules that reject it](one-record-of-what-was-sent.md#an-event-that-another-rule-rejects).
+- Seed 20960003300007 loses an alert that way. A site had sent an event whole for another key, but without the answers of lists, and was then down for two hours. Answers of filled lists could go along, but an exhibit's columns are fixed for its lane, and a push takes nothing along for a join. Not built.
 - A stand-in never lapses if its site was cut off within about a second of it. On real nodes, a takeover [stretched that to 7 s](promises.md#check-16).
 - A key's status can say `pending` for a mark that no longer holds its alerts.
 - We tried nothing new for `SlowSiteTest`, `BrokenLinkTest`, `ManyRulesTest` or `RisingAllowanceTest`. The last can't be mended by keeping allowances down during a load, since it demands that one rises.
