@@ -12,4 +12,4 @@ And an owner took any alert whose events were over a minute old for the sign of 
 **Cost.** A rule says `lagging` after more takeovers, until their replays end. So it may if a coordinator restarts in the minute after a long outage, as it forgets that.
 
 **What is left.** In seed 980800010390 with `--apart`, one small key waits for 22 s during a load, and its rules say `live`. The pending list has it as `evaluating`, and the seed passes with the usual limits.
-We did not make one such key enough. A key that floods can be as slow to look up, and must not make its rules lag. The checker still reports it, as the key is not a busy one. Our attempts to stage it with fewer features gave no slow load, so `OpenSeedsTest` has that seed as an expected failure.
+We did not make one such key enough. A key that floods can be as slow to look up, and must not make its rules lag. The checker still reports it, as the key is not a busy one. Our attempts to stage it with fewer features gave no slow load, so `OpenSeedsTest` has that seed. It passes since [known hits get their lookups](lookups-in-debt.md), but the status is worked out as before.

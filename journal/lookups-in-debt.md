@@ -16,7 +16,7 @@ The real slack is 1 MB, and comes back at 35 kB a second, so a burst of large ke
 | --- | --- |
 | Cap the debt | Each repayment would let a further full burst in, so lookups would again have no bound in a storm of hits. Not built. |
 | Charge a guess in advance | Nothing tells a key's size before its lookup. Not built. |
-| While lookups are rationed, one round of up to 16 known hits in each beat, whatever the debt. **Chosen** | The seed has all its alerts, and none is late. |
+| While lookups are rationed, one round of up to 16 known hits in each beat, whatever the debt. **Chosen** | The seed has all its alerts, and none is late. Seed 12000000070023, which had lacked up to 95, has all too, and its slowest takes 5 s in place of 144. |
 
 ## Cost
 

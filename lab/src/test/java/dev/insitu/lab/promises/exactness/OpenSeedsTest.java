@@ -11,17 +11,13 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Seeds of the ordeal that show an open bug, for which there is no smaller case. */
+/** Seeds of the ordeal that show a bug, open or mended, for which there is no smaller case. */
 @Tag("slow")
 class OpenSeedsTest {
+  /** It is mended: that key holds a known hit, and now gets its lookup. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void aRuleLagsWhileOneSmallKeyWaitsForALoad() {
-    List<Violation> found =
-        violationsBesideLateness(Ordeal.WITHOUT_STANDBY + 980_800_010_390L, true);
-
-    assertThat(found).allMatch(it -> it.detail().contains("lagging=false"));
-    KnownBug.breaks(() -> assertThat(found).isEmpty());
+  void noRuleSaysLiveWhileOneSmallKeyWaitsForALoad() {
+    assertThat(violationsBesideLateness(Ordeal.WITHOUT_STANDBY + 980_800_010_390L, true)).isEmpty();
   }
 
   /** It once had a revision that lacked a step, too. */
