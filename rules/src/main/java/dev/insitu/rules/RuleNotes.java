@@ -8,6 +8,8 @@ import java.util.stream.Stream;
 
 /** What a valid rule does that its author may not expect. */
 public final class RuleNotes {
+  private static final int SMALL_COUNT = 4;
+
   private RuleNotes() {}
 
   /** Whole sentences, for a person. */
@@ -17,7 +19,8 @@ public final class RuleNotes {
 
   /** Those that probably show a mistake. */
   public static Stream<String> warnings(Rule rule) {
-    return Stream.concat(onFilters(rule), onDeadTests(rule));
+    List<String> grave = Stream.concat(onFilters(rule), onDeadTests(rule)).toList();
+    return grave.isEmpty() ? onSmallCounts(rule) : grave.stream();
   }
 
   /** The warnings of tests that nothing passes. */
@@ -67,7 +70,32 @@ public final class RuleNotes {
             && (value.column() < 0 || stream.columns().get(value.column()).fallback() == null));
   }
 
-  /** The one warning, if any, that the rule sends all or most of its events. */
+  /** An event that is so large a part of a hit is sent, and here every event is one. */
+  private static Stream<String> onSmallCounts(Rule rule) {
+    if (!readsEveryEvent(rule.envelope().body(), rule.stream())) {
+      return Stream.empty();
+    }
+    double lightest =
+        Stream.concat(Filter.of(rule).stream(), Filter.further(rule).stream())
+            .mapToDouble(it -> it.mostAtOneSite() < Double.POSITIVE_INFINITY ? 0 : it.lightest())
+            .min()
+            .orElseThrow();
+    long need = Math.round(1 / lightest);
+    return need > SMALL_COUNT
+        ? Stream.empty()
+        : Stream.of(
+            "Warning: any %s can be a hit, so the rule sends most of its events. A WHERE, a rare step or a higher count would let the sites keep them."
+                .formatted(need == 1 ? "event" : need + " events of a key"));
+  }
+
+  private static boolean readsEveryEvent(Rule.Body body, Schema stream) {
+    // An aggregate's WHERE comes first.
+    return predicates(body)
+        .limit(body instanceof Rule.Compound ? 1 : Long.MAX_VALUE)
+        .allMatch(test -> takesAll(test, stream));
+  }
+
+  /** The one warning, if any, that the rule sends all of its events. */
   private static Stream<String> onFilters(Rule rule) {
     if (!(rule.body() instanceof Rule.Judged judged && judged.exact() instanceof Exact.Totals)) {
       return Stream.empty();

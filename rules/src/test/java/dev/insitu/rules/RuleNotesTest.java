@@ -68,6 +68,33 @@ class RuleNotesTest {
         .anyMatch(note -> note.contains("an event ends every window"));
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HAVING COUNT(*) >= 1",
+        "HAVING COUNT(*) > 3",
+        "HAVING COUNT(DISTINCT amount) >= 2",
+        "HAVING COUNT(*) BETWEEN 2 AND 3 SETTLE 1 SECOND",
+        "PATTERN (a b) DEFINE b AS b.amount > a.amount"
+      })
+  void aRuleThatAnyFewEventsMayMeetSendsMostOfThem(String body) {
+    assertThat(notesOn(body)).singleElement().asString().contains("sends most of its events");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "HAVING COUNT(*) >= 5",
+        "HAVING COUNT(DISTINCT site) >= 2",
+        "HAVING COUNT(*) >= 2 AND MAX(amount) > 900",
+        "HAVING COUNT(*) FILTER (WHERE amount > 900) >= 2",
+        "PATTERN (a b) DEFINE b AS amount > 900",
+        "PATTERN (a b) DEFINE b AS b.site <> a.site"
+      })
+  void oneThatNeedsManyOrRareEventsOrSeveralSitesDoesNot(String body) {
+    assertThat(notesOn(body)).isEmpty();
+  }
+
   private static List<String> notesOn(String body) {
     String script =
         """
