@@ -4,7 +4,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **The filter**
 - [What a match is](match-semantics.md), and how its probability is found.
-- [Who holds the slack](who-holds-the-slack.md): allowances, claims, storms, and giving up. Later, [tightening and wide claims](tightening-and-wide-claims.md), [needs before shares](needs-before-shares.md), and [tightening unasked](tightening-unasked.md).
+- [Who holds the slack](who-holds-the-slack.md): allowances, claims, storms, and giving up. Later, [tightening and wide claims](tightening-and-wide-claims.md), [needs before shares](needs-before-shares.md), [tightening unasked](tightening-unasked.md), and [storms under several rules](storms-under-several-rules.md).
 - [Bytes for whole rulebooks](whole-rulebooks.md): ceilings for each rule, under claims that all share.
 - [200 rules at one site](many-rules.md), on real processes.
 - [Hot keys](hot-keys.md), and [a key that floods](flooding-keys.md).
@@ -33,7 +33,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Takeovers at a storm's peak, with a site away](full-size-at-the-peak.md).
 - [Where the time goes at the full size](where-the-time-goes.md), with a standby.
 - [A large carrier](a-large-carrier.md): 1,000 sites and 300 million phones on many machines.
-- [A real carrier's traffic](a-carriers-traffic.md).
+- [A real carrier's traffic](a-carriers-traffic.md), and [what its seldom-seen keys need cost](keys-that-are-seldom-seen.md).
 - [Fifty sites](fifty-sites.md) on the sharded coordinator: bytes, faults and six failures, and [what it can carry](coordinator-capacity.md).
 
 **Keeping data**

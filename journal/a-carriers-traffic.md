@@ -17,4 +17,4 @@ One seed at 28248c075, in bytes of records for 1,000 events. The total includes 
 | the first hour, from a cold start | 503 | 327 |
 | its second half | 315 | 191 |
 
-The fourth day is not measured.
+[Later work](keys-that-are-seldom-seen.md) has the floor, and the fourth day.

@@ -1,0 +1,47 @@
+# A storm under several rules
+
+## The problem
+[Tightening unasked](tightening-unasked.md) was tuned on the main rule alone. At the full size, with all three example rules, a steady storm still took 79 bytes of pushes per 1,000 events, where the storm's own calls explain 55.
+So we simulated the main rule together with the pattern, and logged every statement. At the peak there were nine times as many requests as with the main rule alone.
+
+## Causes
+
+1. **The pattern changed its filter.** A storm's long calls weigh much as its `pump`, so after a minute the lead chose `probe`. But the main rule pushes those calls anyway. The change only had doubtful short calls of innocent phones pushed instead, 1.0 in 1,000 events, with 0.9 limits and 0.3 claims.
+2. **A pushed call was claimed for another rule.** It lacked a column that the pattern reads. So the site made its standard claim, which all rules share. That came after the main rule's turn to tighten, and so stood at each of the phone's sites until they added up to a pull. Any second rule that reads the same calls does this.
+3. **Calls went as exhibits in advance.** A key's first event at a site goes with all its columns if it is a third of a hit, as a fraud's is. In a storm, that is most of the calls that are over 600 s long.
+
+## Changes
+
+1. A site's survey leaves out the heavy events that another rule pushes under any of its filters.
+2. An event that goes anyway takes up to two more numbers along, if that spares a first claim. And all rules tighten after all have claimed.
+3. No exhibit goes in advance while the site sees a storm.
+
+## Figures
+The simulator played the 2,000 storm phones of a `mixed` storm of 40,000, at 16 sites with the allowances of 400, for 16 minutes. The figures are per 1,000 events of all phones, so they lack what innocent phones cost.
+All runs gave the same 50 alerts, the slowest in 879 ms. A message costs 44 bytes of headers.
+
+| | minutes 0 to 4: records on the lines, and messages | 4 to 8 | 8 to 12, the peak | 12 to 16 |
+| --- | --- | --- | --- | --- |
+| before | 66, 0.12 | 61, 1.86 | 103, 5.62 | 68, 1.80 |
+| the filter is never changed, alone | 67, 0.18 | 59, 0.35 | 83, 0.65 | 64, 0.67 |
+| all three changes | 63, 0.20 | 56, 0.38 | 83, 0.75 | 63, 0.71 |
+
+With headers the peak fell from 351 to 116. The second change is idle here once the first is made, and `ClaimSizesTest` shows it by itself.
+The third saves 4 bytes here, and more where a callee takes 29 bits. It costs an alert 0.6 more requests.
+
+We don't know whether the filter changed in the runs at the full size. Their pulls were fewer than this, and their pushes fit either.
+
+## What a storm's push must carry
+| field | bits at the full size | could it be left for the alerts? |
+| --- | --- | --- |
+| key | 21, or 11 once the site has pushed it | No. |
+| time within the beat, and the event's number | 14 | Only if an event could be known roughly, and made exact later. |
+| duration and chance | 20, or 15 | Rounded up, they would take about 11. |
+
+So a rough push would save about 20 of 55 bits. But the number is what makes an event count once, in the owner, the log's blocks and the standby. And a phone that hovers within 0.02 of the threshold would need its exact values in a further round. We did not build it.
+
+At the peak, two fifths of the pushes' bytes are the harmless calls of alerted windows, about a hundred for each alert. They take 31 bits each, and their times, numbers, durations and chances hold 29.
+
+## Late events
+Claims for events that were 5 to 20 s late each reached back by their own lateness, which took 3 bits to tell. They now reach back in steps of 41 s. @@LATE@@
+A late push still takes about 5 bits more for its time, and that is its entropy.
