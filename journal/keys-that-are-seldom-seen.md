@@ -11,7 +11,7 @@ A log of all statements showed four parts.
 | the first two minutes | 180 | Sites claimed every key, until they were sure that keys seldom recur. |
 | later claims, on the line and again in the standby's feed | 260 with their messages' counts and rounding | 3% of the calls are doubtful, and outweigh an allowance of 1.9 expected seconds. |
 | pushes and their copies | 38 | Beside an allowance, a long doubtful call was always pushed. |
-| pulls | 10, and 15 more in the first minutes | An exact alert must ask every site that has an allowance. |
+| pulls | 10 | An exact alert must ask every site that has an allowance. |
 
 ## The floor
 These are counted from the trace itself (200,000 phones, 400 sites, seed 811), without the product.
@@ -31,7 +31,7 @@ A claim must tell its key: 17.6 bits at home and 35 from abroad, or 21.8 with th
 
 ## What each change gains
 
-**Sites judge their keys at once** (`Recurrence`). A site samples its latest events, and counts how many are not their key's first. The brief's phones give 15% after 2 s and 89% after two minutes, and a carrier's 6% and 50%.
+**Sites judge their keys at once** (`Recurrence`). A site samples its latest events, and counts how many are not their key's first. By our reckoning the brief's phones give 15% after 2 s and 89% after two minutes, and a carrier's 6% and 50%.
 A curve between those parts them. Below it the site takes the allowance, and looks again whenever the span has doubled, for two minutes. A busy site waits 3 s first, so that at the full size it never takes one that it must give back.
 A rule that is added later is judged by the events that the site has, so it no longer claims every key of its first window.
 

@@ -27,7 +27,7 @@ All runs gave the same 50 alerts, the slowest in 879 ms. A message costs 44 byte
 | all three changes | 63, 0.20 | 56, 0.38 | 83, 0.75 | 63, 0.71 |
 
 With headers the peak fell from 351 to 116. The second change is idle here once the first is made, and `ClaimSizesTest` shows it by itself.
-The third saves 4 bytes here, and more where a callee takes 29 bits. It costs an alert 0.6 more requests.
+The third saves 4 bytes here, and more where a callee takes 29 bits. It costs an alert under one request more.
 
 We don't know whether the filter changed in the runs at the full size. Their pulls were fewer than this, and their pushes fit either.
 
@@ -40,7 +40,7 @@ We don't know whether the filter changed in the runs at the full size. Their pul
 
 So a rough push would save about 20 of 55 bits. But the number is what makes an event count once, in the owner, the log's blocks and the standby. And a phone that hovers within 0.02 of the threshold would need its exact values in a further round. We did not build it.
 
-At the peak, two fifths of the pushes' bytes are the harmless calls of alerted windows, about a hundred for each alert. They take 31 bits each, and their times, numbers, durations and chances hold 29.
+At the peak, a third of the pushes' bytes are the harmless calls of alerted windows, 100 to 180 for each alert. They take 31 bits each, and their times, numbers, durations and chances hold about 29.
 
 ## Late events
 Claims for events that were 5 to 20 s late each reached back by their own lateness, which took 3 bits to tell. They now reach back in steps of 41 s. @@LATE@@
