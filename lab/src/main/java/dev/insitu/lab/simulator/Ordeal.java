@@ -8,6 +8,7 @@ import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Timeouts;
+import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
@@ -109,6 +110,9 @@ public final class Ordeal {
    */
   public static final long WITH_TABLES = 2 * WITH_ACTIONS;
 
+  /** Added to any of those, it cuts the allowances as for 400 sites. */
+  public static final long WITH_SMALL_ALLOWANCES = 10 * WITH_ACTIONS;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -169,7 +173,8 @@ public final class Ordeal {
    * With {@code apart}, no fault begins within seconds of another beginning or ending. The diary,
    * if there is one, is told of every fault, message and record.
    */
-  public Ordeal(long wholeSeed, boolean apart, @Nullable Consumer<String> diary) {
+  public Ordeal(long namedSeed, boolean apart, @Nullable Consumer<String> diary) {
+    long wholeSeed = namedSeed % WITH_SMALL_ALLOWANCES;
     long givenSeed = wholeSeed % WITH_ACTIONS;
     long fullSeed = givenSeed % WITH_SLOW_SITES;
     this.forSlowdowns = givenSeed >= WITH_SLOW_SITES ? new SplittableRandom(givenSeed) : null;
@@ -224,9 +229,13 @@ public final class Ordeal {
             late);
     Plan plan =
         random.nextInt(5) > 0 ? Plan.ADAPTIVE : random.nextBoolean() ? Plan.EVEN : Plan.CENTRAL;
-    Topology topology =
+    Topology plain =
         World.topology(
             sites, List.of(3, 3, 3, 6, 8).get(random.nextInt(5)), Topology.DEFAULT_BEAT_MS);
+    int spareShares = namedSeed >= WITH_SMALL_ALLOWANCES ? 400 - sites.size() : 0;
+    Topology topology =
+        new Topology(
+            plain.sites(), plain.teams(), plain.beatMs(), Roster.of(plain.sites(), spareShares));
     this.extremeKeys =
         new ExtremeKeys(
             new SplittableRandom(31 * seed + 17), sites, spanMs, extended, losesProposals);
