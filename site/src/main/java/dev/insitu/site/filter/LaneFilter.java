@@ -87,8 +87,14 @@ public final class LaneFilter {
     this.state = state;
     this.cache = cache;
     this.together =
-        new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
+        newStrategy();
     this.accounted = cache.indexed();
+  }
+
+  private FilterStrategy newStrategy() {
+    Lane lane = cache.lane();
+    return new FilterStrategy(
+        FilterStrategy.Mode.CLAIMING, lane, lane.allColumns(), state.closedMs());
   }
 
   /** Has the next report give this answer. */
@@ -281,7 +287,7 @@ public final class LaneFilter {
     if (changed) {
       known = cache.rules();
       // What the last rules overspent says nothing of these.
-      together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
+      together = newStrategy();
       recurrence = new Recurrence();
       rules.keySet().removeIf(id -> cache.rule(id) == null);
       known.forEach(
