@@ -2,7 +2,6 @@ package dev.insitu.site.filter;
 
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.message.Projection;
 import java.util.function.Supplier;
 
 /**
@@ -34,11 +33,6 @@ public final class FilterStrategy {
   private static final double CLAIM = 4;
   private static final double REQUEST = 5;
   private static final double REPLY = 5;
-
-  /** An event's key, time and number, and each column that goes with them. */
-  private static final double BARE_EVENT = 3;
-
-  private static final double COLUMN = 2;
 
   /** The alert log's copies of a pushed event. */
   private static final double LOGGED = 9;
@@ -72,9 +66,6 @@ public final class FilterStrategy {
 
   /** In horizons, the time that a claim has to pay for itself. It is 1 but in a long lane. */
   private final double horizons;
-
-  /** What a push takes on the site's line, as a share of {@link #EVENT}. */
-  private final double pushSize;
 
   private long startedMs;
   private Mode mode;
@@ -114,20 +105,18 @@ public final class FilterStrategy {
   private double recentSpared;
 
   public FilterStrategy(Mode mode, long nowMs) {
-    this(mode, 1, 1, nowMs);
+    this(mode, 1, nowMs);
   }
 
-  FilterStrategy(Mode mode, Lane lane, Projection pushed, long nowMs) {
+  FilterStrategy(Mode mode, Lane lane, long nowMs) {
     this(
         mode,
         lane.selection() == null ? 1 : Math.max(1, (double) lane.withinMs() / HORIZON_MS),
-        Math.min(1, (BARE_EVENT + COLUMN * pushed.columns().cardinality()) / EVENT),
         nowMs);
   }
 
-  private FilterStrategy(Mode mode, double horizons, double pushSize, long nowMs) {
+  private FilterStrategy(Mode mode, double horizons, long nowMs) {
     this.horizons = horizons;
-    this.pushSize = pushSize;
     this.mode = mode;
     this.startedMs = nowMs;
     this.changedMs = nowMs;
@@ -209,7 +198,7 @@ public final class FilterStrategy {
         && (allowancePaid || nowMs - triedAllowanceMs > HORIZON_MS)) {
       mistaken = allowancePaid ? 2 * mistaken - credit : mistaken;
       tryAllowance(nowMs);
-    } else if (recentOverhead < LEEWAY + bearableOverhead()) {
+    } else if (recentOverhead < LEEWAY + Math.max(recentSpared, TOLERATED * recentIfPushed)) {
       // Events that had to be sent are no reason to send the others too.
       credit = 0;
     } else {
@@ -217,13 +206,6 @@ public final class FilterStrategy {
       pushingForMs = relapse ? Math.min(2 * pushingForMs, LONGEST_PUSHING_MS) : SHORTEST_PUSHING_MS;
       change(Mode.PUSHING, nowMs);
     }
-  }
-
-  /** What the log's copies would cost counts too, but the line must not suffer for their sake. */
-  private double bearableOverhead() {
-    double tolerated = TOLERATED * recentIfPushed;
-    double sparedOnLine = Math.max(0, recentSpared) * EVENT / (EVENT + LOGGED);
-    return Math.min(Math.max(recentSpared, tolerated), pushSize * (sparedOnLine + tolerated));
   }
 
   /**

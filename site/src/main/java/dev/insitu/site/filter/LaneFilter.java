@@ -87,14 +87,8 @@ public final class LaneFilter {
     this.state = state;
     this.cache = cache;
     this.together =
-        newStrategy();
+        new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
     this.accounted = cache.indexed();
-  }
-
-  private FilterStrategy newStrategy() {
-    Lane lane = cache.lane();
-    return new FilterStrategy(
-        FilterStrategy.Mode.CLAIMING, lane, lane.allColumns(), state.closedMs());
   }
 
   /** Has the next report give this answer. */
@@ -287,7 +281,7 @@ public final class LaneFilter {
     if (changed) {
       known = cache.rules();
       // What the last rules overspent says nothing of these.
-      together = newStrategy();
+      together = new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
       recurrence = new Recurrence();
       rules.keySet().removeIf(id -> cache.rule(id) == null);
       known.forEach(

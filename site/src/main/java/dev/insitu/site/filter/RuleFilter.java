@@ -109,7 +109,6 @@ public final class RuleFilter {
         new FilterStrategy(
             silent ? FilterStrategy.Mode.SILENT : FilterStrategy.Mode.CLAIMING,
             lane,
-            state.rule.columns(),
             site.closedMs());
     this.surveyor = new Surveyor(site.closedMs());
     this.accounted = state.indexed;
