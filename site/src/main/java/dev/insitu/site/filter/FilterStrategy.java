@@ -198,7 +198,7 @@ public final class FilterStrategy {
         && (allowancePaid || nowMs - triedAllowanceMs > HORIZON_MS)) {
       mistaken = allowancePaid ? 2 * mistaken - credit : mistaken;
       tryAllowance(nowMs);
-    } else if (recentOverhead < LEEWAY + Math.max(recentSpared, TOLERATED * recentIfPushed)) {
+    } else if (recentOverhead < LEEWAY + bearableOverhead()) {
       // Events that had to be sent are no reason to send the others too.
       credit = 0;
     } else {
@@ -206,6 +206,13 @@ public final class FilterStrategy {
       pushingForMs = relapse ? Math.min(2 * pushingForMs, LONGEST_PUSHING_MS) : SHORTEST_PUSHING_MS;
       change(Mode.PUSHING, nowMs);
     }
+  }
+
+  /** What the log's copies would cost counts too, but the line must not suffer for their sake. */
+  private double bearableOverhead() {
+    double tolerated = TOLERATED * recentIfPushed;
+    double sparedOnLine = Math.max(0, recentSpared) * EVENT / (EVENT + LOGGED);
+    return Math.min(Math.max(recentSpared, tolerated), sparedOnLine + tolerated);
   }
 
   /**
