@@ -32,7 +32,7 @@ A claim must tell its key: 17.6 bits at home and 35 from abroad, or 21.8 with th
 ## What each change gains
 
 **Sites judge their keys at once** (`Recurrence`). A site samples its latest events, and counts how many are not their key's first. By our reckoning the brief's phones give 15% after 2 s and 89% after two minutes, and a carrier's 6% and 50%.
-A curve between those parts them. Below it the site takes the allowance, and looks again whenever the span has doubled, for two minutes. A busy site waits 3 s first, so that at the full size it never takes one that it must give back.
+A curve between those parts them. Below it the site takes the allowance, and looks again whenever the span has grown by half, for two minutes. A busy site waits 3 s first, so that at the full size it never takes one that it must give back.
 A rule that is added later is judged by the events that the site has, so it no longer claims every key of its first window.
 
 The allowance now also reaches a minute back. Records that are 5 to 20 s late had gone on being claimed after it was taken.
@@ -71,6 +71,7 @@ That figure is reckoned for 30 million phones, and the change is tested only in 
 | option | outcome |
 | --- | --- |
 | Begin with the allowance, and give it up if keys recur. | Our first version. A site with no events kept it and was asked about every key, and a busy one had to go through its keys again. |
+| A curve that reached half its height at 10 s, and a look each time the span had doubled | It lay too near the brief's phones. In a model of 40 sites with 50 events a second, only 17 had found them out within 15 s, and on the rig many took the allowance. With 12.5 s, all 40 had, and none of 120 sites of a carrier was misjudged. |
 | Judge by the time that has passed. | Senders that were held up made keys look rare. It now goes by the events' own times too. |
 | The rig's history, which kept one harmless call in eight | It looks just like a carrier's. Its sites took the allowance, and withdrawing it at 400 sites on four cores made them 4 s late. The history's first 30 s now keep one phone in eight. |
 | Claim a bucket of hashes, and name keys only when a bucket nears a hit. | Counted on the trace. With 512 buckets, 4% of the claims overflow theirs, and each calls for a pull. With 1,024 it is 0.2%, and a bucket with its level takes 12.6 bits. But such claims must end, so there are 31.6 of them on every day. That is 97 bytes against 121 in the first hour, and more than named claims from the second day on. Recovery, the standby and the proof would all need buckets. |

@@ -29,7 +29,7 @@ final class Recurrence {
   private static final double REPEATS = 2.0 / 3;
 
   /** By this age, half of that share is expected. */
-  private static final long HALF_MS = 10_000;
+  private static final long HALF_MS = 12_500;
 
   /** An early finding needs a lead of so many standard errors. */
   private static final double SURE = 3;
@@ -54,7 +54,7 @@ final class Recurrence {
   private long sinceMs = Time.MAX_TIME;
   private long nextAgeMs;
 
-  /** It reads the events only each time that their span has doubled. */
+  /** It reads the events only each time that their span has grown by half. */
   Finding judge(SiteState state, LaneCache cache) {
     long nowMs = state.closedMs();
     long untilSeq = state.closedSeq();
@@ -69,7 +69,7 @@ final class Recurrence {
     if (ageMs < nextAgeMs) {
       return Finding.NONE;
     }
-    nextAgeMs = Math.min(2 * ageMs, TRIAL_MS);
+    nextAgeMs = Math.min(ageMs * 3 / 2, TRIAL_MS);
 
     int sampled = 0;
     double repeats = 0;
@@ -101,7 +101,7 @@ final class Recurrence {
       return Finding.OFTEN;
     }
     boolean isBusy = spanMs < sampled * BUSY_GAP_MS;
-    return isBusy && (spanMs < HESITATION_MS || lead > 0) ? Finding.NONE : Finding.SELDOM_SO_FAR;
+    return isBusy && (spanMs < HESITATION_MS || lead > -error) ? Finding.NONE : Finding.SELDOM_SO_FAR;
   }
 
   /** It is 0 if the lane has no such event. */
