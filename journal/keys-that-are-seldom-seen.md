@@ -63,9 +63,6 @@ On the fourth day 9 claims are left, mostly of strangers, and 5 claims that have
 **A sweeping storm ends the allowance.** If a twentieth of a site's events are their keys' first heavy ones, pulls will follow within minutes, each to every site. The site used to wait until 18,000 of those had cost what claiming its keys would.
 That figure is reckoned for 30 million phones, and the change is tested only in `SeldomSeenKeysTest`.
 
-## The result
-@@RESULT@@
-
 ## What failed, and what we did not build
 
 | option | outcome |

@@ -43,5 +43,5 @@ So a rough push would save about 20 of 55 bits. But the number is what makes an 
 At the peak, a third of the pushes' bytes are the harmless calls of alerted windows, 100 to 180 for each alert. They take 31 bits each, and their times, numbers, durations and chances hold about 29.
 
 ## Late events
-Claims for events that were 5 to 20 s late each reached back by their own lateness, which took 3 bits to tell. They now reach back in steps of 41 s. @@LATE@@
+Claims for events that were 5 to 20 s late each reached back by their own lateness, which took 3 bits to tell. They now reach back in steps of 41 s.
 A late push still takes about 5 bits more for its time, and that is its entropy.

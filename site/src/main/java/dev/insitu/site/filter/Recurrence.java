@@ -101,7 +101,9 @@ final class Recurrence {
       return Finding.OFTEN;
     }
     boolean isBusy = spanMs < sampled * BUSY_GAP_MS;
-    return isBusy && (spanMs < HESITATION_MS || lead > -error) ? Finding.NONE : Finding.SELDOM_SO_FAR;
+    return isBusy && (spanMs < HESITATION_MS || lead > -error)
+        ? Finding.NONE
+        : Finding.SELDOM_SO_FAR;
   }
 
   /** It is 0 if the lane has no such event. */
