@@ -73,3 +73,9 @@ In the simulator, a standby is warm again within 3 s of the end of a pause of 1 
 - **A death** takes keys out of the location, and a copy must cross the line. 3 s of its time are the wait after a promotion, the pace's start and the last commit.
 - **A site that was away during a cold takeover** still costs a whole copy when it returns. A copied shard inherits the debt, so it would need that site's snapshot and a replay by *all* sites since the takeover, which soon is more than the copy.
   The standby could take only the snapshot, and drop the replay once the owner's checkpoint has. We did not build that, since it needs a new case in the proof.
+  A run with 1,000 real sites met it at once: 21 had started late, and the first one's return cost 9 s without a standby.
+- **An owner gives nothing while any heard site owes it a scan.** In that run, a location's loss in a surge left the sites scanning for over a minute, and no new standby had a shard after 60 s. For the first 40 s, next to no piece was sent.
+  Among so many sites, one may always owe something. Both limits would go if the standby made all its own scans by way of the feed, as it does for [a few holes](holes-in-the-feed.md), and took shards with their unfinished scans. That costs the sites' lines each scan twice.
+- **What only hurries a cold load** is all still there. Each part has a fault test that it was built for, and no takeover without a warm team may get worse.
+
+The same run had two promotions without a fault. One gave a member that had started late its share, and the other came when a member stood still for 0.4 s as the surge began. After each, the demoted team was warm within 0.1 s.
