@@ -25,14 +25,34 @@ Five sites were cut off at second 100. We did not check the alerts, since the ru
 | 90 to 100 | a dozen sites of one starved machine were unheard for 3 s at second 76 | **18.4; 14.9**, 0.83, 0.83, 0.96 | 7,700, as pulls rose from 50 to 2,200 a second |
 | 120 to 130 | the surge | 14.7; 6.4, **3.3**, 2.0, 1.3 | 3,800 |
 
-Three things gave way, in this order:
+Our first reading was wrong twice, and closer looks at the same logs and profiles corrected it:
 
-1. **A site that goes or returns costs a scan of all keys.** Those scans were 40% of the shards' samples, and some keys then asked all 1,000 sites. Among 1,000 sites one is always going or returning.
-2. **A gateway decodes on one thread, and codes again for the standby.** It was full at about two million claims a second. The standby fell behind first. After 21 s of the surge a third of the sites were unheard, and at the end 888.
-3. **Claims are four fifths of the bytes** while phones are new, and the feed pays each a second time.
+| what we saw | what we blamed | the cause |
+| --- | --- | --- |
+| From second 76, scans of all keys were 40% of the shards' samples, and some keys asked all 1,000 sites. | the sites that were unheard just then | At that moment every site's credit for first claims ran out, and it took up an allowance. Each of the 1,000 rises asked for a pass over all keys. |
+| After 21 s of the surge a third of the sites were unheard, and at the end 888. | the codecs' threads, at 1.1 cores on each gateway | A teammate's link had only one site's share of the receiver's queue. It carried 40% of its load, overflowed and dropped reports. |
+| Claims were four fifths of the bytes, and the feed paid each again. | | Sites waited over a minute before they took an allowance, and late records did not fit in one. |
 
-An earlier try had `--roll-call 10:310`, so 1.35 million events a second. It ran on 10 cores until the ten sites became slow, and then collapsed as in the first point. We stopped it, after a profiler that we started in the active team had caused a takeover.
+An earlier try had `--roll-call 10:310`, so 1.35 million events a second. It ran on 10 cores for 30 s, and then collapsed as in the first row. We stopped it, after a profiler that we started in the active team had caused a takeover.
 So the standing claims of 300 million phones and the 200 rules were not reached. The two tries and the rehearsal took 92 core-hours.
 
 ## The second run: questions
 Sites now take a small allowance at once where keys are seldom seen, passes skip the keys that have only standing claims, and a teammate's link has room for all its sites. Does the surge hold, also through a location's loss? And what do 200 rules cost?
+
+## The second run (812f31e5d)
+The machines were the same. Five sites were cut off at second 58, and ten were slow from second 30.
+
+    ./insitu field run $HERE --start … --seed 93 --carrier --phones 300000000 --surge 120:200 --late 14400 --repeats \
+      --storm ordinary --hot-at 260 --seconds 260 --frauds 30 --kill 170=active-location --down 20 --slow s100:1000:30:260,…
+
+| seconds | | active cores: all, shards | wire bytes per 1,000 events | late alerts; slowest |
+| --- | --- | --- | --- | --- |
+| 30 to 120 | 350,000 events a second | 2.7, 0.8 | 1,620: the lines' headers 880, claims 300, their feed 320 | 0 of 15; 1.3 s |
+| 120 to 170 | the surge | 9.6, 4.8 | 1,440 | 0 of 7; 1.7 s |
+| 170 to 200 | the active location dies in it | 11, 5.7 | 1,360 | 4 of 6; 10 s |
+| 200 to 260 | after the surge | 14, 9.3 | **12,800: claims 7,300** | 10 of 23; 4.0 s |
+
+A quarter of the keys were checked, and no alert was missed, false or double. But the load did not fall with the surge, and no standby was warm again. Some batches waited up to 109 s for their acknowledgement, and healthy sites were named 1,350 times.
+
+With 200 rules (`insitu rulebooks --print 197 --seed 5` and the examples), 350,000 events a second collapsed within 10 s, with no fault. Pulls and limits went to all sites, at 7 bytes an event. Then the sites pushed 20 bytes an event.
+No alert came after second 30, and the median batch waited 25 s.

@@ -129,3 +129,20 @@ When its third was ready, 47 s after its death, it was dealt its shards back, an
 ## The fourth run: question
 A returning member now copies from its teammates, the third location is spared the sites' events, and slow sites cost less. Does the same schedule now keep every promise, and what has each phase gained?
 The sites get 40 machines instead of 32, since starved ones hid the coordinators' share of the late alerts.
+
+## The fourth run (812f31e5d)
+The seed was 83, and from second 200 the western location was active, which is 150 ms from half of the sites. The earlier runs had the middle one, so this peak's waits are longer by design.
+
+| at the peak: half, 90%, slowest 1%, in ms | the limit | 812f31e5d | the last ones were last because |
+| --- | --- | --- | --- |
+| the sites' reports arrive | 75 for the far half | 125, 175, 400 | |
+| the last of them, by beat | 75 | 500, 700, 1,000 | Half of the time it was a site of one machine, whose host took 54% of its time. |
+| a pull | 150 | 100, 175, 300 | |
+| a commit | 80 | 150, 200, 300 | |
+| **an alert: half, slowest 1%** | **555** | 946, 1,288 | waiting for that machine |
+| cores running in the active team | | 4.9, of which shards 1.6 | |
+| the sites' machines: computing, kernel and network, disk, taken, idle | | 18, 6, 1.6, 10, 65% | |
+| wire bytes per 1,000 events: on the lines, between locations | | 257, 276 | |
+
+No alert was missed, false or double, and 247 of 41,598 records were late. The cold start made none late, and the location's loss one, by 27 ms. **But the lead's death made 239 late, by up to 1.5 s,** where it had been 85.
+The standby then took 64 s to be warm. Slow sites with the hot number no longer triple the shards' work: they took 2.2 cores.

@@ -33,7 +33,7 @@ class FailuresTest {
           """)
   void explainsBadInputWithoutAStackTrace(String line, String explanation) throws IOException {
     Files.writeString(folder.resolve("good.sql"), "CREATE STREAM calls (caller TEXT);");
-    Files.writeString(folder.resolve("bad.sql"), "\nCREATE TABLE calls;");
+    Files.writeString(folder.resolve("bad.sql"), "\nCREATE INDEX calls;");
     String[] arguments =
         Arrays.stream(line.split(" "))
             .map(word -> word.replace("~", folder.toString()))

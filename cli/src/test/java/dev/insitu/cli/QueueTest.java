@@ -178,6 +178,11 @@ class QueueTest {
     page.click("button:text-is('Take it off barred')");
     assertThat(page.locator("#notices")).containsText("no longer on barred");
     assertThat(coordinator.get("/v1/lists/barred").get("size").asInt()).isZero();
+
+    open("rules?name=barring");
+    page.check("#try-current");
+    page.waitForRequest("**/v1/backtests/*lists=current", () -> page.click("#try-rule"));
+    assertThat(page.locator("#backtest-alerts")).containsText("+9/9");
   }
 
   @Test

@@ -46,7 +46,7 @@ export async function backtest(text, spanMs) {
   byId("backtest-card").scrollIntoView({ block: "nearest" });
   try {
     const { now } = await patiently(() => get("v1/streams"));
-    await follow(own, address(own.path, { since: now && now - spanMs, until: now }));
+    await follow(own, address(own.path, { since: now && now - spanMs, until: now, lists: byId("try-current").checked ? "current" : undefined }));
     if (shown === own && own.status.result) showDetails(own);
   } catch (problem) {
     if (problem instanceof Error) reportError(problem);
