@@ -1,4 +1,8 @@
 package dev.insitu.benchmarks;
+import java.util.TreeSet;
+import java.util.SortedSet;
+import dev.insitu.site.log.EntryCodec;
+import dev.insitu.site.log.Entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -132,6 +136,11 @@ public final class Soak implements Network, Callable<Integer> {
               + " rate beside the live events.")
   private int backlogMinutes;
 
+  @Option(
+      names = "--lookup",
+      description = "Adds a rule with this WHERE and HAVING, and a table subs of 10 million rows that has every caller.")
+  private String lookup = "";
+
   private final Queue<byte[]> log = new ArrayDeque<>();
   private final Meter parsing = new Meter();
   private final Meter core = new Meter();
@@ -187,10 +196,11 @@ public final class Soak implements Network, Callable<Integer> {
     Path archive = Files.createTempDirectory("soak");
     try (var pages = new ScratchPages(folder.resolve("events"), pageBytes);
         var idPages = new ScratchPages(folder.resolve("ids"), ID_PAGE_BYTES);
-        var archives = new ArchiveStore(archive);
-        var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+        var listPages = ScratchPages.mapped(folder.resolve("lists"), 4 << 20);
+ var archives = new ArchiveStore(archive); var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
       Site site = site(pages, idPages, archives);
-      play(site, out);
+      site.keepListsOn(listPages);
+ play(site, out);
       trimIndex = site.trimIndex();
       archives.saveCopy(copy);
       System.out.printf("archive: %,d bytes%n", archives.bytes());
@@ -243,10 +253,15 @@ public final class Soak implements Network, Callable<Integer> {
         randomRules > 0
             ? new Script(List.of(Traffic.CALLS), CarrierRules.of(1, randomRules))
             : Script.parse(Files.readString(Path.of("examples/rules.sql")));
-    List<LaneSpec> lanes = new ArrayList<>();
-    for (List<Rule> group : Lane.group(script.rules())) {
+    List<Rule> rules = new ArrayList<>(script.rules());
+    if (!lookup.isEmpty()) {
+      String text = "CREATE RULE looks_up ON calls PARTITION BY caller WITHIN 10 MINUTES " + lookup;
+      rules.add(Script.parseRule(text, List.of(stream), List.of(SampleTable.SUBS)));
+    }
+    List<Schema> streams = new Script(List.of(stream), rules).catalogStreams();
+    List<LaneSpec> lanes = new ArrayList<>(); for (List<Rule> group : Lane.group(rules)) {
       List<Rule> onStream =
-          group.stream().map(rule -> Script.parseRule(rule.text(), List.of(stream))).toList();
+          group.stream().map(rule -> Script.parseRule(rule.text(), streams)).toList();
       lanes.add(
           LaneSpec.of(lanes.size(), Plan.ADAPTIVE, group)
               .keeping(
@@ -260,7 +275,22 @@ public final class Soak implements Network, Callable<Integer> {
           LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month)
               .keeping(new LaneSpec.Keep(longRule(), Time.MIN_TIME)));
     }
-    return new Message.Catalog(1, 0, List.of(stream), lanes);
+    Message.Catalog catalog = new Message.Catalog(1, 0, streams, lanes);
+    return lookup.isEmpty() ? catalog : catalog.with(catalog.extras().toBuilder().addFilledLists(SampleTable.SUBS.name()).build());
+  }
+
+  private void fillTable(Site site, DataOutputStream out) throws IOException {
+    if (lookup.isEmpty()) {
+      return;
+    }
+    Iterator<Event> calls = Flood.calls(scenario, rate);
+    SortedSet<String> callers = new TreeSet<>();
+    for (long left = 60L * minutes * rate; left > 0; left--) {
+      callers.add(((Value.Text) calls.next().value(0)).text());
+    }
+    SampleTable.send(10_000_000, callers, 1_000_000, update -> log.add(EntryCodec.encode(new Entry.OfList(update))));
+    applyAll(site, out);
+    System.out.printf("a row takes %s to load; longest task %d ms%n", core.take(10_000_000), core.longestNanos / 1_000_000);
   }
 
   private String longRule() {
@@ -308,7 +338,8 @@ public final class Soak implements Network, Callable<Integer> {
     site.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
     fillArchive(site, out);
-    Iterator<Event> calls = Flood.calls(scenario, rate);
+ fillTable(site, out);
+ Iterator<Event> calls = Flood.calls(scenario, rate);
     StringBuilder text = new StringBuilder();
     long nowMs = 0;
     for (long lineMs = 1000L * lineSeconds;

@@ -1,4 +1,6 @@
 package dev.insitu.benchmarks.micro;
+import dev.insitu.benchmarks.SampleTable;
+import java.util.TreeSet;
 
 import dev.insitu.host.Folders;
 import dev.insitu.protocol.list.Change;
@@ -54,15 +56,14 @@ public class LookupBenchmark {
       Script.parse(
           """
           CREATE STREAM calls (caller TEXT);
-          CREATE TABLE subs (msisdn TEXT PRIMARY KEY, cap DECIMAL(10, 2), segment TEXT);
+          %s
           CREATE RULE r ON calls WITHIN 1 HOUR
           HAVING SUM(LOOKUP(subs.cap, caller) + LOOKUP_PREFIX(subs.cap, caller)) > 1;
-          """);
-  private static final List<String> SEGMENTS = List.of("prepaid", "consumer", "business", "m2m");
+          """.formatted(SampleTable.SUBS.text()));
 
-  /** Whether every row has a limit of its own, or one of twenty. */
-  @Param({"true", "false"})
-  public boolean distinct;
+  /** How many different limits the rows have. */
+  @Param({"1000000", "20"})
+  public int limits;
 
   /** Whether the callers are in the table. All of its rows are equally likely. */
   @Param({"true", "false"})
@@ -82,46 +83,15 @@ public class LookupBenchmark {
     lists.noteIndex(0);
     lists.beginAt(ListAnchors.getDefaultInstance(), 0, 0);
     lists.setFilled(List.of("subs"));
+    long bytes = SampleTable.send(ROWS, new TreeSet<>(), limits, update -> lists.apply(1, update, 0, 0));
     SplittableRandom random = new SplittableRandom(1);
-    Iterator<Change> rows = IntStream.range(0, ROWS).mapToObj(row -> row(row, random)).iterator();
-    ListUpdate.Builder update = ListUpdate.newBuilder().setList("subs");
-    long bytes = 0;
-    for (int number = 0; rows.hasNext(); number++) {
-      ListPiece.Builder piece =
-          ListPiece.newBuilder()
-              .setRun(ListRun.newBuilder().setId(2).setChanges(ROWS))
-              .setNumber(number)
-              .setChanges(ChangeWriter.piece(rows, ChangeWriter.PIECE_BYTES));
-      bytes += piece.getChanges().size();
-      lists.apply(number, update.setPiece(piece.setLast(!rows.hasNext())).build(), 0, 0);
-    }
-    ListEdits.Builder end =
-        ListEdits.newBuilder()
-            .setRun(2)
-            .setTo(ListVersion.newBuilder().setNumber(1))
-            .setComplete(true);
-    lists.apply(ROWS, update.setEdits(end).build(), 0, 0);
     System.out.printf(
         "%.1f bytes a row, and %d MB of heap%n",
         (double) bytes / ROWS, lists.heldBytes() / 1_000_000);
     while (events.size() < EVENTS) {
-      Value caller = new Value.Text(phone(random.nextInt(ROWS), present));
+      Value caller = new Value.Text(SampleTable.phone(random.nextInt(ROWS), present));
       events.add(new Event(0, "s0", List.of(caller, Value.ABSENT, Value.ABSENT)));
     }
-  }
-
-  private Change row(int row, SplittableRandom random) {
-    long cents = distinct ? random.nextInt(1_000_000) : 5_000L * random.nextInt(1, 21);
-    return TableRows.of(
-        SCRIPT.tables().get(0),
-        List.of(
-            new Value.Text(phone(row, true)),
-            new Value.Int(cents),
-            new Value.Text(SEGMENTS.get(random.nextInt(SEGMENTS.size())))));
-  }
-
-  private static String phone(int row, boolean isListed) {
-    return "+385" + (900_000_000 + 9 * row + (isListed ? row % 7 : 8));
   }
 
   @TearDown
