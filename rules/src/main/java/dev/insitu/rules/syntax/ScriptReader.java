@@ -1,4 +1,5 @@
 package dev.insitu.rules.syntax;
+import dev.insitu.rules.syntax.grammar.RulesParser.HavingContext;
 
 import dev.insitu.rules.Lateness;
 import dev.insitu.rules.ListEntries;
@@ -151,8 +152,7 @@ public final class ScriptReader {
                 .filter(it -> it instanceof TestContext test && test.ESCAPE() != null)
                 .map(it -> "ESCAPE"),
             Stream.of(rule).filter(it -> it.action() != null).map(it -> "THEN"),
-            Trees.getDescendants(rule).stream()
-                .filter(it -> it instanceof ArgumentsContext call && call.stream != null)
+            Trees.getDescendants(rule).stream().filter(it -> it instanceof ArgumentsContext call ? call.stream != null : it instanceof HavingContext && !rule.joined.isEmpty())
                 .map(it -> "FILTER (ON ...)"))
         .flatMap(words -> words)
         .distinct()

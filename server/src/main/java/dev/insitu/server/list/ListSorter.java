@@ -24,11 +24,15 @@ final class ListSorter implements Closeable {
   /** What an entry takes besides its text. */
   private static final int ENTRY_BYTES = 56;
 
-  private final Path folder;
+  /** A compressed file can hold far more than it takes. */
+ private static final long MOST_BYTES = 2L << 30;
+
+ private final Path folder;
   private final List<Change> held = new ArrayList<>();
   private final List<PieceFile> spilled = new ArrayList<>();
   private long heldBytes;
   private long count;
+ private long bytes;
   private @Nullable Change repeated;
 
   ListSorter(Path folder) {
@@ -41,6 +45,10 @@ final class ListSorter implements Closeable {
           String.format(Locale.ROOT, "a list has at most %,d entries", ListHandler.MOST_ENTRIES));
     }
 
+    bytes += change.entry().length + change.values().length;
+    if (bytes > MOST_BYTES) {
+      throw Problem.tooLarge("the rows take over " + (MOST_BYTES >> 30) + " GiB; declare fewer columns");
+    }
     held.add(change);
     heldBytes +=
         ENTRY_BYTES

@@ -1,4 +1,10 @@
 package dev.insitu.lab.promises.rules;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.list.TableRows;
+import dev.insitu.rules.Value;
+import dev.insitu.rules.TableSchema;
+import dev.insitu.protocol.list.Change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -92,6 +98,57 @@ class FirstFillingTest {
     callAgain(stage);
 
     assertOnlyAlerts(stage, "a+2", "b+2", "c+2");
+  }
+
+  @Test
+  void aTablesFirstRowsGiveArchivedEventsTheirKeysAndValues() {
+    Stage stage = stageWithTables();
+    fill(stage, "plans", "gold", "yes");
+    saveTwoOldCalls(stage);
+    fill(stage, "subs", "+2", "gold");
+    callAgain(stage);
+
+    assertOnlyAlerts(stage, "byPlangold", "direct+2", "nested+2");
+  }
+
+  /** The old calls were saved under a plan that the site no longer has, and that made no match. */
+  @Test
+  void aLookupByWayOfATableThatHasChangedSinceGetsAGapAndNoFalseAlert() {
+    Stage stage = stageWithTables();
+    fill(stage, "plans", "gold", "no");
+    stage.save("s0", List.of("+2", "+2"), 0.9, stage.active().nowMs());
+    stage.pass(5_000);
+    ListEntry yes = row(stage, "plans", "gold", "yes").toEdit().build();
+    append(stage, ListCommands.edit("plans", yes, stage.active().nowMs()));
+    stage.pass(5_000);
+    stage.save("s0", List.of("+1"), 0.9, stage.active().nowMs());
+    stage.pass(160 * 60_000);
+    fill(stage, "subs", "+2", "gold");
+    callAgain(stage);
+
+    assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactlyInAnyOrder("byPlan", "direct");
+    assertThat(stage.gaps()).extracting(Command.Gap::rule).containsOnly("nested");
+  }
+
+  private static Stage stageWithTables() {
+    String plan = "LOOKUP(subs.plan, caller)";
+    return new Stage(
+        STREAM
+            + "CREATE TABLE subs (phone TEXT PRIMARY KEY, plan TEXT);"
+            + "CREATE TABLE plans (name TEXT PRIMARY KEY, watched TEXT);"
+            + rule("direct", "7 DAYS", plan + " = 'gold'")
+            + rule("nested", "7 DAYS", "LOOKUP(plans.watched, " + plan + ") = 'yes'")
+            + rule("byPlan", "7 DAYS", "TRUE").replace("BY caller", "BY " + plan));
+  }
+
+  private static Change row(Stage stage, String table, String key, String value) {
+    return TableRows.of(
+        TableSchema.named(table, stage.world.script.tables()).orElseThrow(), List.of(new Value.Text(key), new Value.Text(value)));
+  }
+
+  private static void fill(Stage stage, String table, String key, String value) {
+    append(stage, ListCommands.edit(table, row(stage, table, key, value).toEdit().build(), stage.active().nowMs()));
+    stage.pass(1_500);
   }
 
   /** The site hears of a second list with the first, while it works on that, or long after. */

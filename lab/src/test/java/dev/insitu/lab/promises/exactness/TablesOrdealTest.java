@@ -1,0 +1,21 @@
+package dev.insitu.lab.promises.exactness;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.insitu.lab.history.Checker;
+import dev.insitu.lab.simulator.Ordeal;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Tag;
+
+/** Seeds of {@link OrdealTest} whose rules look values up in tables that keep changing. */
+@Tag("slow")
+class TablesOrdealTest {
+  @ParameterizedTest
+  @ValueSource(longs = {Ordeal.FIRST_JOIN_SEED, Ordeal.FIRST_SETTLE_SEED})
+  void everyPromiseHolds(long range) {
+    Checker.Verdict verdict = new Ordeal(Ordeal.WITH_TABLES + range + 8_000_003, false, null).run().verdict();
+
+    assertThat(verdict.violations()).isEmpty();
+    assertThat(verdict.alerts()).isPositive();
+  }
+}
