@@ -1,4 +1,5 @@
 package dev.insitu.benchmarks;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import java.util.TreeSet;
 import java.util.SortedSet;
 import dev.insitu.site.log.EntryCodec;
@@ -276,7 +277,7 @@ public final class Soak implements Network, Callable<Integer> {
               .keeping(new LaneSpec.Keep(longRule(), Time.MIN_TIME)));
     }
     Message.Catalog catalog = new Message.Catalog(1, 0, streams, lanes);
-    return lookup.isEmpty() ? catalog : catalog.with(catalog.extras().toBuilder().addFilledLists(SampleTable.SUBS.name()).build());
+    return lookup.isEmpty() ? catalog : catalog.with(catalog.extras().toBuilder().setLevel(FeatureLevel.NEWEST.number()).addFilledLists(SampleTable.SUBS.name()).build());
   }
 
   private void fillTable(Site site, DataOutputStream out) throws IOException {

@@ -19,12 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class AnsweringValues extends AbstractList<Value> implements RandomAccess {
   private final Function<String, Contents> lists;
+ private final RecentRows recent;
   private final List<Schema.Column> columns;
 
   private final Event event;
   private @Nullable Value @Nullable [] answers;
 
-  AnsweringValues(Function<String, Contents> lists, Schema stream, Event event) {
+  AnsweringValues(Function<String, Contents> lists, RecentRows recent, Schema stream, Event event) {
+ this.recent = recent;
     this.lists = lists;
     this.columns = stream.columns();
 
@@ -50,7 +52,7 @@ final class AnsweringValues extends AbstractList<Value> implements RandomAccess 
     return answer;
   }
 
-  private static Value answer(ListTest test, Contents contents, Event event) {
+  private Value answer(ListTest test, Contents contents, Event event) {
     TableSchema table = test.table();
     if (table == null) {
       return test.answer(event, text -> contents.find(text, test.prefix()) != null);
@@ -58,7 +60,7 @@ final class AnsweringValues extends AbstractList<Value> implements RandomAccess 
     return test.lookUp(
         event,
         key -> {
-          Change row = contents.find(key, test.prefix());
+          Change row = contents.find(key, test.prefix(), recent);
           return row == null ? Value.ABSENT : TableRows.valueOf(row, table, test.field());
         });
   }

@@ -62,13 +62,18 @@ final class Contents {
 
   /** The entry that is the text, or with {@code prefix} the longest that begins it. */
   @Nullable Change find(String text, boolean prefix) {
+    return find(text, prefix, null);
+  }
+
+  /** The same. Only the site's thread may give the recent rows. */
+  @Nullable Change find(String text, boolean prefix, @Nullable RecentRows recent) {
     // One character more than any entry has, so that a cut through a pair of surrogates comes too
     // late to match.
     byte[] bytes =
         text.substring(0, Math.min(text.length(), ListEntries.MOST_BYTES + 1)).getBytes(UTF_8);
     int longest = Math.min(bytes.length, ListEntries.MOST_BYTES);
     if (!prefix) {
-      return longest < bytes.length ? null : find(bytes, longest, EntryHash.of(bytes, longest));
+      return longest < bytes.length ? null : find(bytes, longest, EntryHash.of(bytes, longest), recent);
     }
     long[] hashes = new long[longest + 1];
     hashes[0] = EntryHash.START;
@@ -77,16 +82,15 @@ final class Contents {
     }
     Change found = null;
     for (int length = longest; length > 0 && found == null; length--) {
-      found = find(bytes, length, hashes[length]);
-    }
+      found = find(bytes, length, hashes[length], recent); }
     return found;
   }
 
-  private @Nullable Change find(byte[] text, int length, long hash) {
+  private @Nullable Change find(byte[] text, int length, long hash, @Nullable RecentRows recent) {
     for (Contents at = this, next; at != null; at = next) {
       // It is read first, so that another thread never misses both a copy and what lay below it.
       next = at.below;
-      Change change = at.unfinishedCopy ? null : at.layer.find(text, length, hash);
+      Change change = at.unfinishedCopy ? null : recent == null ? at.layer.find(text, length, hash) : at.layer.find(text, length, hash, recent);
       if (change != null) {
         return change.present() ? change : null;
       }

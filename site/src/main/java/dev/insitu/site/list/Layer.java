@@ -12,6 +12,11 @@ interface Layer {
    */
   @Nullable Change find(byte[] text, int length, long hash);
 
+  /** The same, for the site's thread. */
+  default @Nullable Change find(byte[] text, int length, long hash, RecentRows recent) {
+    return find(text, length, hash);
+  }
+
   /** Its changes in order, from about this entry on. */
   Iterator<Change> changesFrom(byte[] entry);
 

@@ -71,7 +71,8 @@ public final class SiteLists {
   /** The latest use of each list, for other threads. */
   private final Map<String, HeldList.Use> shown = new ConcurrentHashMap<>();
 
-  private final List<Early> early = new ArrayList<>();
+  private final RecentRows recent = new RecentRows(1 << 17);
+ private final List<Early> early = new ArrayList<>();
   private Set<String> filled = Set.of();
   private boolean begun;
   private long firstIndex = Long.MAX_VALUE;
@@ -137,11 +138,11 @@ public final class SiteLists {
         row -> answeringRow(rows, list -> chosen.getOrDefault(list, Contents.EMPTY), row));
   }
 
-  private static Event answering(Schema stream, Function<String, Contents> lists, Event event) {
-    return new Event(event.time(), event.site(), new AnsweringValues(lists, stream, event));
+  private Event answering(Schema stream, Function<String, Contents> lists, Event event) {
+    return new Event(event.time(), event.site(), new AnsweringValues(lists, recent, stream, event));
   }
 
-  private static Event answeringRow(Schema rows, Function<String, Contents> lists, Event row) {
+  private Event answeringRow(Schema rows, Function<String, Contents> lists, Event row) {
     Join join = rows.join();
     if (join == null) {
       return answering(rows, lists, row);
@@ -258,7 +259,7 @@ public final class SiteLists {
 
   /** About how much of the heap they take. */
   public long heldBytes() {
-    return heldBytes + pages.heldBytes();
+    return heldBytes + pages.heldBytes() + recent.heldBytes();
   }
 
   // The log.

@@ -1,4 +1,5 @@
 package dev.insitu.site.list;
+import java.util.concurrent.atomic.AtomicInteger;
 
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
@@ -25,6 +26,14 @@ final class SortedRun implements Layer {
 
   /** A member holds several runs of a long list, so their filters lie outside its heap. */
   private static final int MOST_HEAP_WORDS = 1 << 17;
+
+  /** A shorter run is mostly in the processor's caches anyway. */
+  private static final int LEAST_LONG_SIZE = 100_000;
+
+  private static final AtomicInteger SERIALS = new AtomicInteger();
+
+  /** Unlike its id, no other run of this process has it. */
+  private final int serial = SERIALS.incrementAndGet();
 
   private final PagedLog pages;
   private final LongBuffer filter;
@@ -115,7 +124,18 @@ final class SortedRun implements Layer {
   }
 
   @Override
-  public Iterator<Change> changesFrom(byte[] entry) {
+  public @Nullable Change find(byte[] text, int length, long hash, RecentRows recent) {
+    if (size < LEAST_LONG_SIZE || !lengths.get(length)) {
+      return find(text, length, hash);
+    }
+    Change change = recent.find(serial, text, length, hash);
+    if (change == null && (change = find(text, length, hash)) != null) {
+      recent.keep(serial, change, hash);
+    }
+    return change;
+  }
+
+  @Override public Iterator<Change> changesFrom(byte[] entry) {
     int[] next = {blocks.blockOf(entry, entry.length)};
     return Changes.ofPieces(() -> next[0] < blocks.size() ? block(next[0]++) : null);
   }
