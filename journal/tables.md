@@ -25,7 +25,7 @@ What a stream already has comes first, so all nodes read a rule alike, even afte
 By position, a row would be read wrongly after coordinators lost their log and a table was declared anew in another order. So a row begins with a 4-byte tag of each column's name and type, and then has the values.
 A row shares its first bytes with its block's first row, so the tags cost 9 bytes for 32 rows. Values that the block has had are a back reference. Defaults at the end are left out, so a new column changes no row, and the next upload's difference stays small.
 
-With phone numbers, a limit and one of four segments, a row takes 18.2 bytes if each has a limit of its own, and 16.0 with twenty limits. A dictionary for the whole upload would bring the second to about 7, but an edit or a copy would have to carry it. We did not build that.
+With phone numbers, a limit and one of four segments, a row takes 19.2 bytes if each has a limit of its own, and 16.8 with twenty limits. A dictionary for the whole upload would bring the second to about 7, but an edit or a copy would have to carry it. We did not build that.
 
 ## A lookup's time
 
@@ -39,8 +39,29 @@ With phone numbers, a limit and one of four segments, a row takes 18.2 bytes if 
 | blocks of 32 rows, and an index that goes by eight bytes and a sample | 1.6 to 2.2 | |
 
 We had guessed that decoding the block was half of it, and the first step gained nothing that we could see. It was the system call, and then about twelve dependent waits for memory in the binary search. The last two changes were not timed apart.
-Three waits remain: the Bloom filter, the index, and the block with its checksums. That is about 0.6 µs on this machine. Looking 64 events up at once would overlap them, but answers are worked out lazily, so that a rule pays for no event that an earlier test has ruled out.
-A site mostly sees its own phones, so real traffic is kinder than this. We built no cache of rows.
+Three waits remain: the Bloom filter, the index, and the block with its checksums. A profile gives them 0.5, 0.8 and 0.5 µs on this machine. Looking 64 events up at once would overlap them, but answers are worked out lazily, so that a rule pays for no event that an earlier test has ruled out.
+
+### In a site
+
+We had guessed that real traffic would be kinder, since a site sees only its own phones. It was worse, as indexing pushes the table out of the processor's caches between beats. This is `Soak --lookup`, at 5,000 events a second beside the three example rules, in minutes 4 to 6 and 6 to 8 of one run each.
+
+| the further rule | µs an event in the core | with `RecentRows` |
+| --- | --- | --- |
+| tests a plain column, and passes nothing | 1.08, 1.40 | 1.07, 1.10 |
+| tests each callee for a prefix in the table, which none has | 2.15, 2.09 | |
+| looks each caller up, and passes nothing | 4.30, 4.02 | 2.58, 2.97 |
+| `SUM(duration) > 10000` with `SETTLE` | 5.21, 4.84 | 5.31, 5.83 |
+| the same bound from each caller's row | 8.81, 9.52 | 8.48, 8.87 |
+
+`RecentRows` is one flat array of 64-byte slots, so a hit is one wait and the collector has nothing to trace. It costs a miss a fourth wait: with equally likely rows, a lookup went from 1.6 to 2.2 µs up to 1.8 to 2.6, and 3.4 in one pass. Rows of over 58 bytes always miss.
+The last two lines differ by more than a lookup, because a rule with a table has a lane of its own. It made 200,000 statements where the constant one, which shares the main rule's first claims, made 100,000. **That is what stands in the way now:** lanes are parted by their tables only because a first filling restarts them, and could be joined once all are filled.
+
+Our first runs of this benchmark were void. Its catalog was of level 8, which has no filled lists, so every lookup was missing. We noticed because limits that differed a hundredfold gave the same count of statements.
+
+## Bringing it to the sites
+
+[The manual](../docs/tables.md#costs) has the run with 10 million rows. The upload went into the log at 2.3 MB a second, and to each site at 1.4, both paced so as to delay no alert.
+For a large cluster the gateways' 8 MB a second is the limit: 194 MB for each of 1,000 sites is over two hours from three gateways, and edits wait behind it. We have not run that. Compressing the pieces, or letting sites pass them on, is what would help.
 
 ## What lists had cost the other rules
 
@@ -71,3 +92,6 @@ The task names the versions, and a site waits until it has them. Using whatever 
 
 `reference` looks values up in plain maps. The enumeration of worlds asks the tables anew in each world, and a `HAVING` on two streams is held against the same rule on one stream with a column that tells them apart.
 The ordeal's seeds with 2000000000000000 added draw all of this amid its faults, and compare each looked-up value in an alert with the version that the site names for that event.
+
+Seed 2002000008000000 had three matches that waited 12 to 14 s for a cut-off site. That site had sent events of their keys for other rules, and such a push takes along no answer of another lane's lists, and nothing for a rule on several streams.
+We take it for [the known needless hold](needless-holds.md#what-is-left), which lookups will make more common. The answers of a filled table are final, so a push could take them along.

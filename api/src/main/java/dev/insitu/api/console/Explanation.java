@@ -50,7 +50,7 @@ public record Explanation(
 
   // Measured for rows of phone numbers. See docs/tables.md.
   private static final int ROW_BYTES = 7;
-  private static final int VALUE_BYTES = 5;
+  private static final int VALUE_BYTES = 6;
 
   public record Paragraph(String title, String text) {}
 
