@@ -133,7 +133,7 @@ class OfflineAgreementTest {
     CREATE STREAM calls (caller TEXT, callee UNCERTAIN TEXT);
     CREATE TABLE rates (prefix TEXT PRIMARY KEY, price DECIMAL(4, 2)); CREATE TABLE subs (phone TEXT PRIMARY KEY, cap INT);
     CREATE RULE r ON calls PARTITION BY caller WITHIN 1 MINUTE
-    HAVING SUM(LOOKUP_PREFIX(rates.price, callee)) > MAX(LOOKUP(subs.cap, caller)) WITH PROBABILITY >= 0.4 SETTLE 1 SECOND;
+    HAVING SUM(LOOKUP_PREFIX(rates.price, callee)) > 2 AND COUNT(*) >= MAX(LOOKUP(subs.cap, caller)) WITH PROBABILITY >= 0.4 SETTLE 1 SECOND;
     """);
     Path trace =
         Files.writeString(
