@@ -1,29 +1,30 @@
 package dev.insitu.benchmarks;
-import java.util.Iterator;
-import dev.insitu.rules.Value;
-import dev.insitu.protocol.list.ChangeWriter;
-import dev.insitu.protocol.proto.ListVersion;
-import java.util.function.Consumer;
-import dev.insitu.protocol.proto.ListUpdate;
-import dev.insitu.protocol.list.Changes;
-import dev.insitu.protocol.proto.ListEdits;
-import java.util.function.Function;
-import java.util.List;
-import java.util.SplittableRandom;
-import dev.insitu.rules.TableSchema;
-import java.util.SortedSet;
-import dev.insitu.rules.Script;
-import dev.insitu.protocol.proto.ListRun;
-import java.util.stream.IntStream;
-import dev.insitu.protocol.proto.ListPiece;
-import dev.insitu.protocol.list.TableRows;
 
 import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.list.Changes;
+import dev.insitu.protocol.list.TableRows;
+import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListPiece;
+import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
+import dev.insitu.rules.Value;
+import java.util.Iterator;
+import java.util.List;
+import java.util.SortedSet;
+import java.util.SplittableRandom;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** A table of subscribers, as the updates that bring it to a site. */
 public final class SampleTable {
   public static final TableSchema SUBS =
-      Script.parseTable("CREATE TABLE subs (msisdn TEXT PRIMARY KEY, cap DECIMAL(10, 2), segment TEXT)");
+      Script.parseTable(
+          "CREATE TABLE subs (msisdn TEXT PRIMARY KEY, cap DECIMAL(10, 2), segment TEXT)");
 
   private static final List<String> SEGMENTS = List.of("prepaid", "consumer", "business", "m2m");
 
@@ -35,12 +36,13 @@ public final class SampleTable {
   }
 
   /**
-   * Hands on so many rows and those of some further phones, and returns their bytes. No phone spends
-   * as much as its limit.
+   * Hands on so many rows and those of some further phones, and returns their bytes. No phone
+   * spends as much as its limit.
    *
    * @param limits how many different ones there are
    */
-  public static long send(int count, SortedSet<String> further, int limits, Consumer<ListUpdate> site) {
+  public static long send(
+      int count, SortedSet<String> further, int limits, Consumer<ListUpdate> site) {
     SplittableRandom random = new SplittableRandom(1);
     Function<String, Change> rowOf =
         phone ->
@@ -66,7 +68,8 @@ public final class SampleTable {
       bytes += piece.getChanges().size();
       site.accept(update.setPiece(piece.setLast(!rows.hasNext())).build());
     }
-    ListEdits.Builder end = ListEdits.newBuilder().setRun(2).setTo(ListVersion.newBuilder().setNumber(1));
+    ListEdits.Builder end =
+        ListEdits.newBuilder().setRun(2).setTo(ListVersion.newBuilder().setNumber(1));
     site.accept(update.setEdits(end.setComplete(true)).build());
     return bytes;
   }

@@ -1,9 +1,4 @@
 package dev.insitu.benchmarks;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import java.util.TreeSet;
-import java.util.SortedSet;
-import dev.insitu.site.log.EntryCodec;
-import dev.insitu.site.log.Entry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -20,6 +15,7 @@ import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
@@ -36,6 +32,8 @@ import dev.insitu.site.Site;
 import dev.insitu.site.ids.IdLimits;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Entry;
+import dev.insitu.site.log.EntryCodec;
 import java.io.BufferedInputStream;
 import java.io.BufferedOutputStream;
 import java.io.DataInputStream;
@@ -51,7 +49,9 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.Random;
+import java.util.SortedSet;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -139,7 +139,8 @@ public final class Soak implements Network, Callable<Integer> {
 
   @Option(
       names = "--lookup",
-      description = "Adds a rule with this WHERE and HAVING, and a table subs of 10 million rows that has every caller.")
+      description =
+          "Adds a rule with this WHERE and HAVING, and a table subs of 10 million rows that has every caller.")
   private String lookup = "";
 
   private final Queue<byte[]> log = new ArrayDeque<>();
@@ -198,10 +199,11 @@ public final class Soak implements Network, Callable<Integer> {
     try (var pages = new ScratchPages(folder.resolve("events"), pageBytes);
         var idPages = new ScratchPages(folder.resolve("ids"), ID_PAGE_BYTES);
         var listPages = ScratchPages.mapped(folder.resolve("lists"), 4 << 20);
- var archives = new ArchiveStore(archive); var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
+        var archives = new ArchiveStore(archive);
+        var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
       Site site = site(pages, idPages, archives);
       site.keepListsOn(listPages);
- play(site, out);
+      play(site, out);
       trimIndex = site.trimIndex();
       archives.saveCopy(copy);
       System.out.printf("archive: %,d bytes%n", archives.bytes());
@@ -260,7 +262,8 @@ public final class Soak implements Network, Callable<Integer> {
       rules.add(Script.parseRule(text, List.of(stream), List.of(SampleTable.SUBS)));
     }
     List<Schema> streams = new Script(List.of(stream), rules).catalogStreams();
-    List<LaneSpec> lanes = new ArrayList<>(); for (List<Rule> group : Lane.group(rules)) {
+    List<LaneSpec> lanes = new ArrayList<>();
+    for (List<Rule> group : Lane.group(rules)) {
       List<Rule> onStream =
           group.stream().map(rule -> Script.parseRule(rule.text(), streams)).toList();
       lanes.add(
@@ -277,7 +280,13 @@ public final class Soak implements Network, Callable<Integer> {
               .keeping(new LaneSpec.Keep(longRule(), Time.MIN_TIME)));
     }
     Message.Catalog catalog = new Message.Catalog(1, 0, streams, lanes);
-    return lookup.isEmpty() ? catalog : catalog.with(catalog.extras().toBuilder().setLevel(FeatureLevel.NEWEST.number()).addFilledLists(SampleTable.SUBS.name()).build());
+    return lookup.isEmpty()
+        ? catalog
+        : catalog.with(
+            catalog.extras().toBuilder()
+                .setLevel(FeatureLevel.NEWEST.number())
+                .addFilledLists(SampleTable.SUBS.name())
+                .build());
   }
 
   private void fillTable(Site site, DataOutputStream out) throws IOException {
@@ -289,9 +298,15 @@ public final class Soak implements Network, Callable<Integer> {
     for (long left = 60L * minutes * rate; left > 0; left--) {
       callers.add(((Value.Text) calls.next().value(0)).text());
     }
-    SampleTable.send(10_000_000, callers, 1_000_000, update -> log.add(EntryCodec.encode(new Entry.OfList(update))));
+    SampleTable.send(
+        10_000_000,
+        callers,
+        1_000_000,
+        update -> log.add(EntryCodec.encode(new Entry.OfList(update))));
     applyAll(site, out);
-    System.out.printf("a row takes %s to load; longest task %d ms%n", core.take(10_000_000), core.longestNanos / 1_000_000);
+    System.out.printf(
+        "a row takes %s to load; longest task %d ms%n",
+        core.take(10_000_000), core.longestNanos / 1_000_000);
   }
 
   private String longRule() {
@@ -339,8 +354,8 @@ public final class Soak implements Network, Callable<Integer> {
     site.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
     fillArchive(site, out);
- fillTable(site, out);
- Iterator<Event> calls = Flood.calls(scenario, rate);
+    fillTable(site, out);
+    Iterator<Event> calls = Flood.calls(scenario, rate);
     StringBuilder text = new StringBuilder();
     long nowMs = 0;
     for (long lineMs = 1000L * lineSeconds;

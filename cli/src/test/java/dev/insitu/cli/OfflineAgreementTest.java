@@ -132,6 +132,7 @@ class OfflineAgreementTest {
             """
     CREATE STREAM calls (caller TEXT, callee UNCERTAIN TEXT);
     CREATE TABLE rates (prefix TEXT PRIMARY KEY, price DECIMAL(4, 2)); CREATE TABLE subs (phone TEXT PRIMARY KEY, cap INT);
+    CREATE RULE never ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE LOOKUP(subs.phone, caller) = '' HAVING COUNT(*) > 1;
     CREATE RULE r ON calls PARTITION BY caller WITHIN 1 MINUTE
     HAVING SUM(LOOKUP_PREFIX(rates.price, callee)) > 2 AND COUNT(*) >= MAX(LOOKUP(subs.cap, caller)) WITH PROBABILITY >= 0.4 SETTLE 1 SECOND;
     """);
@@ -145,15 +146,26 @@ class OfflineAgreementTest {
     10,s1,ana,+88
     10,s1,bo,+88
     """);
-    Path rates = Files.writeString(folder.resolve("rates.csv"), "prefix;price\n+8;0,10\n+88;1,25\n");
+    Path rates =
+        Files.writeString(folder.resolve("rates.csv"), "prefix;price\n+8;0,10\n+88;1,25\n");
     Path subs = Files.writeString(folder.resolve("subs.csv"), "phone,cap\nana,2\nbo,3\n");
 
-    Run run = Run.insitu(command, "--rules", rules, "--table", "rates=" + rates, "--table", "subs=" + subs, trace);
+    Run run =
+        Run.insitu(
+            command,
+            "--rules",
+            rules,
+            "--table",
+            "rates=" + rates,
+            "--table",
+            "subs=" + subs,
+            trace);
 
     assertThat(alerts(run))
         .extracting(alert -> alert.get("key").asText() + " " + alert.get("probability"))
         .containsExactly("ana 0.5");
-    assertThat(run.out()).contains("\"LOOKUP(subs.cap, caller)\":2", "{\"+881\":1.25,\"+89\":0.10}");
+    assertThat(run.out())
+        .contains("\"LOOKUP(subs.cap, caller)\":2", "{\"+881\":1.25,\"+89\":0.10}");
     Files.writeString(subs, "phone,cap\nana,2\nana,3\n");
     assertThat(Run.insitu(command, "--rules", rules, "--table", "subs=" + subs, trace).err())
         .contains("line 3: an earlier row has the key");

@@ -106,7 +106,10 @@ class LookupTest {
             Script.functionsOfLevel15(
                 RULE + "HAVING SUM(LOOKUP(subs.cap, caller)) FILTER (ON cdr) > 1"))
         .containsExactly("LOOKUP", "FILTER (ON ...)");
-    assertThat(Script.functionsOfLevel15("CREATE RULE r ON cdr, crm WITHIN 1 HOUR HAVING 1 > 0 SETTLE 1 SECOND")).isNotEmpty();
+    assertThat(
+            Script.functionsOfLevel15(
+                "CREATE RULE r ON cdr, crm WITHIN 1 HOUR HAVING 1 > 0 SETTLE 1 SECOND"))
+        .isNotEmpty();
   }
 
   private static Rule parse(String rule) {

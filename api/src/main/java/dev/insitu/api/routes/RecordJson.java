@@ -62,7 +62,7 @@ public final class RecordJson {
   /** For the alerts of rules that never change. */
   public RecordJson(Script script) {
     this(
-        script::streams,
+        always(script.catalogStreams()),
         (offset, alert) ->
             script.rules().stream()
                 .filter(it -> it.name().equals(alert.rule()))
@@ -226,5 +226,9 @@ public final class RecordJson {
     } else {
       json.writeNullField(name);
     }
+  }
+
+  private static <T> Supplier<T> always(T value) {
+    return () -> value;
   }
 }

@@ -1,17 +1,8 @@
 package dev.insitu.benchmarks.micro;
-import dev.insitu.benchmarks.SampleTable;
-import java.util.TreeSet;
 
+import dev.insitu.benchmarks.SampleTable;
 import dev.insitu.host.Folders;
-import dev.insitu.protocol.list.Change;
-import dev.insitu.protocol.list.ChangeWriter;
-import dev.insitu.protocol.list.TableRows;
 import dev.insitu.protocol.proto.ListAnchors;
-import dev.insitu.protocol.proto.ListEdits;
-import dev.insitu.protocol.proto.ListPiece;
-import dev.insitu.protocol.proto.ListRun;
-import dev.insitu.protocol.proto.ListUpdate;
-import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -23,11 +14,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.IntStream;
 import org.openjdk.jmh.annotations.Benchmark;
 import org.openjdk.jmh.annotations.BenchmarkMode;
 import org.openjdk.jmh.annotations.Fork;
@@ -59,7 +49,8 @@ public class LookupBenchmark {
           %s
           CREATE RULE r ON calls WITHIN 1 HOUR
           HAVING SUM(LOOKUP(subs.cap, caller) + LOOKUP_PREFIX(subs.cap, caller)) > 1;
-          """.formatted(SampleTable.SUBS.text()));
+          """
+              .formatted(SampleTable.SUBS.text()));
 
   /** How many different limits the rows have. */
   @Param({"1000000", "20"})
@@ -83,7 +74,8 @@ public class LookupBenchmark {
     lists.noteIndex(0);
     lists.beginAt(ListAnchors.getDefaultInstance(), 0, 0);
     lists.setFilled(List.of("subs"));
-    long bytes = SampleTable.send(ROWS, new TreeSet<>(), limits, update -> lists.apply(1, update, 0, 0));
+    long bytes =
+        SampleTable.send(ROWS, new TreeSet<>(), limits, update -> lists.apply(1, update, 0, 0));
     SplittableRandom random = new SplittableRandom(1);
     System.out.printf(
         "%.1f bytes a row, and %d MB of heap%n",

@@ -92,7 +92,8 @@ public final class ReferenceCommand implements Callable<Integer> {
   }
 
   private String match(Script script, Lists contents, Trace trace, Writer lines) {
-    RecordJson json = new RecordJson(script);
+    // Each rule has its own hidden columns here.
+    Map<String, RecordJson> json = new HashMap<>();
     alerts = 0;
     RulebookMatcher matcher =
         new RulebookMatcher(
@@ -100,7 +101,11 @@ public final class ReferenceCommand implements Callable<Integer> {
             contents,
             match -> {
               try {
-                lines.append(json.render(alerts++, recordOf(match))).append('\n');
+                RecordJson own =
+                    json.computeIfAbsent(
+                        match.rule().name(),
+                        unused -> new RecordJson(script.with(List.of(match.rule()))));
+                lines.append(own.render(alerts++, recordOf(match))).append('\n');
               } catch (IOException failure) {
                 throw new UncheckedIOException(failure);
               }

@@ -1,5 +1,4 @@
 package dev.insitu.rules.syntax;
-import dev.insitu.rules.syntax.grammar.RulesParser.HavingContext;
 
 import dev.insitu.rules.Lateness;
 import dev.insitu.rules.ListEntries;
@@ -18,6 +17,7 @@ import dev.insitu.rules.syntax.grammar.RulesParser.CreateRuleContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateStreamContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.CreateTableContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.DurationContext;
+import dev.insitu.rules.syntax.grammar.RulesParser.HavingContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.NameContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.PrimaryContext;
 import dev.insitu.rules.syntax.grammar.RulesParser.ScriptContext;
@@ -152,7 +152,12 @@ public final class ScriptReader {
                 .filter(it -> it instanceof TestContext test && test.ESCAPE() != null)
                 .map(it -> "ESCAPE"),
             Stream.of(rule).filter(it -> it.action() != null).map(it -> "THEN"),
-            Trees.getDescendants(rule).stream().filter(it -> it instanceof ArgumentsContext call ? call.stream != null : it instanceof HavingContext && !rule.joined.isEmpty())
+            Trees.getDescendants(rule).stream()
+                .filter(
+                    it ->
+                        it instanceof ArgumentsContext call
+                            ? call.stream != null
+                            : it instanceof HavingContext && !rule.joined.isEmpty())
                 .map(it -> "FILTER (ON ...)"))
         .flatMap(words -> words)
         .distinct()

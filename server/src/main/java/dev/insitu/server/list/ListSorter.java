@@ -25,14 +25,14 @@ final class ListSorter implements Closeable {
   private static final int ENTRY_BYTES = 56;
 
   /** A compressed file can hold far more than it takes. */
- private static final long MOST_BYTES = 2L << 30;
+  private static final long MOST_BYTES = 2L << 30;
 
- private final Path folder;
+  private final Path folder;
   private final List<Change> held = new ArrayList<>();
   private final List<PieceFile> spilled = new ArrayList<>();
   private long heldBytes;
   private long count;
- private long bytes;
+  private long bytes;
   private @Nullable Change repeated;
 
   ListSorter(Path folder) {
@@ -47,7 +47,8 @@ final class ListSorter implements Closeable {
 
     bytes += change.entry().length + change.values().length;
     if (bytes > MOST_BYTES) {
-      throw Problem.tooLarge("the rows take over " + (MOST_BYTES >> 30) + " GiB; declare fewer columns");
+      throw Problem.tooLarge(
+          "the rows take over " + (MOST_BYTES >> 30) + " GiB; declare fewer columns");
     }
     held.add(change);
     heldBytes +=

@@ -19,14 +19,14 @@ import org.jspecify.annotations.Nullable;
  */
 final class AnsweringValues extends AbstractList<Value> implements RandomAccess {
   private final Function<String, Contents> lists;
- private final RecentRows recent;
+  private final RecentRows recent;
   private final List<Schema.Column> columns;
 
   private final Event event;
   private @Nullable Value @Nullable [] answers;
 
   AnsweringValues(Function<String, Contents> lists, RecentRows recent, Schema stream, Event event) {
- this.recent = recent;
+    this.recent = recent;
     this.lists = lists;
     this.columns = stream.columns();
 

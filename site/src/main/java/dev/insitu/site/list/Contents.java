@@ -73,7 +73,9 @@ final class Contents {
         text.substring(0, Math.min(text.length(), ListEntries.MOST_BYTES + 1)).getBytes(UTF_8);
     int longest = Math.min(bytes.length, ListEntries.MOST_BYTES);
     if (!prefix) {
-      return longest < bytes.length ? null : find(bytes, longest, EntryHash.of(bytes, longest), recent);
+      return longest < bytes.length
+          ? null
+          : find(bytes, longest, EntryHash.of(bytes, longest), recent);
     }
     long[] hashes = new long[longest + 1];
     hashes[0] = EntryHash.START;
@@ -82,7 +84,8 @@ final class Contents {
     }
     Change found = null;
     for (int length = longest; length > 0 && found == null; length--) {
-      found = find(bytes, length, hashes[length], recent); }
+      found = find(bytes, length, hashes[length], recent);
+    }
     return found;
   }
 
@@ -90,7 +93,12 @@ final class Contents {
     for (Contents at = this, next; at != null; at = next) {
       // It is read first, so that another thread never misses both a copy and what lay below it.
       next = at.below;
-      Change change = at.unfinishedCopy ? null : recent == null ? at.layer.find(text, length, hash) : at.layer.find(text, length, hash, recent);
+      Change change =
+          at.unfinishedCopy
+              ? null
+              : recent == null
+                  ? at.layer.find(text, length, hash)
+                  : at.layer.find(text, length, hash, recent);
       if (change != null) {
         return change.present() ? change : null;
       }

@@ -1,9 +1,9 @@
 package dev.insitu.site.list;
+
+import dev.insitu.protocol.list.Change;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
-
-import dev.insitu.protocol.list.Change;
 
 /**
  * The short rows that were last found in long runs. A site sees the same few phones again and
@@ -40,7 +40,10 @@ final class RecentRows {
     }
     int values = slot + HEAD_BYTES + length;
     return Arrays.equals(bytes, slot + HEAD_BYTES, values, text, 0, length)
-        ? new Change(Arrays.copyOf(text, length), true, Arrays.copyOfRange(bytes, values, values + bytes[slot + LENGTHS + 1]))
+        ? new Change(
+            Arrays.copyOf(text, length),
+            true,
+            Arrays.copyOfRange(bytes, values, values + bytes[slot + LENGTHS + 1]))
         : null;
   }
 

@@ -72,7 +72,7 @@ public final class SiteLists {
   private final Map<String, HeldList.Use> shown = new ConcurrentHashMap<>();
 
   private final RecentRows recent = new RecentRows(1 << 17);
- private final List<Early> early = new ArrayList<>();
+  private final List<Early> early = new ArrayList<>();
   private Set<String> filled = Set.of();
   private boolean begun;
   private long firstIndex = Long.MAX_VALUE;

@@ -1,5 +1,4 @@
 package dev.insitu.site.list;
-import java.util.concurrent.atomic.AtomicInteger;
 
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
@@ -13,6 +12,7 @@ import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,7 +135,8 @@ final class SortedRun implements Layer {
     return change;
   }
 
-  @Override public Iterator<Change> changesFrom(byte[] entry) {
+  @Override
+  public Iterator<Change> changesFrom(byte[] entry) {
     int[] next = {blocks.blockOf(entry, entry.length)};
     return Changes.ofPieces(() -> next[0] < blocks.size() ? block(next[0]++) : null);
   }

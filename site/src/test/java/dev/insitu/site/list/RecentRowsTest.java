@@ -1,28 +1,29 @@
 package dev.insitu.site.list;
-import dev.insitu.site.store.HeapPages;
-import dev.insitu.protocol.proto.ListUpdate;
-import dev.insitu.protocol.list.ChangeWriter;
-import java.util.Iterator;
-import dev.insitu.rules.Script;
-import dev.insitu.protocol.proto.ListPiece;
-import dev.insitu.protocol.proto.ListEdits;
-import java.util.stream.IntStream;
-import dev.insitu.rules.Event;
-import dev.insitu.protocol.proto.ListAnchors;
-import dev.insitu.protocol.proto.ListVersion;
-import dev.insitu.protocol.proto.ListRun;
-import dev.insitu.protocol.list.TableRows;
-import dev.insitu.rules.TableSchema;
-import dev.insitu.rules.Value;
-import dev.insitu.rules.Schema;
-import dev.insitu.site.store.PagedLog;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
-import java.util.List;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.list.TableRows;
+import dev.insitu.protocol.proto.ListAnchors;
+import dev.insitu.protocol.proto.ListEdits;
+import dev.insitu.protocol.proto.ListPiece;
+import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.ListUpdate;
+import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.rules.Event;
+import dev.insitu.rules.Schema;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.TableSchema;
+import dev.insitu.rules.Value;
+import dev.insitu.site.store.HeapPages;
+import dev.insitu.site.store.PagedLog;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 
 class RecentRowsTest {
   /** With two slots and few hashes, nearly all rows and runs collide. */
@@ -63,14 +64,23 @@ class RecentRowsTest {
       int added = version;
       Iterator<Change> rows =
           IntStream.range(100_000, 220_000)
-              .mapToObj(k -> TableRows.of(table, List.of(new Value.Int(k), new Value.Int(k + added))))
+              .mapToObj(
+                  k -> TableRows.of(table, List.of(new Value.Int(k), new Value.Int(k + added))))
               .iterator();
       ListUpdate.Builder update = ListUpdate.newBuilder().setList("t");
       ListRun run = ListRun.newBuilder().setId(2L + 2 * version).setChanges(120_000).build();
       ListPiece.Builder piece = ListPiece.newBuilder().setRun(run).setLast(true);
-      lists.apply(1, update.setPiece(piece.setChanges(ChangeWriter.piece(rows, Integer.MAX_VALUE))).build(), version, version);
+      lists.apply(
+          1,
+          update.setPiece(piece.setChanges(ChangeWriter.piece(rows, Integer.MAX_VALUE))).build(),
+          version,
+          version);
       ListEdits.Builder end = ListEdits.newBuilder().setRun(run.getId()).setComplete(true);
-      lists.apply(2, update.setEdits(end.setTo(ListVersion.newBuilder().setNumber(version + 1L))).build(), version, version);
+      lists.apply(
+          2,
+          update.setEdits(end.setTo(ListVersion.newBuilder().setNumber(version + 1L))).build(),
+          version,
+          version);
     }
     Schema stream = script.catalogStreams().get(0);
 

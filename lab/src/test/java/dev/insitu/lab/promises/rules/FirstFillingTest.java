@@ -1,10 +1,4 @@
 package dev.insitu.lab.promises.rules;
-import dev.insitu.protocol.list.ListCommands;
-import dev.insitu.protocol.proto.ListEntry;
-import dev.insitu.protocol.list.TableRows;
-import dev.insitu.rules.Value;
-import dev.insitu.rules.TableSchema;
-import dev.insitu.protocol.list.Change;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
@@ -14,7 +8,13 @@ import dev.insitu.lab.simulator.ListUploads;
 import dev.insitu.lab.simulator.Machine;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.list.TableRows;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.rules.TableSchema;
+import dev.insitu.rules.Value;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -126,7 +126,9 @@ class FirstFillingTest {
     fill(stage, "subs", "+2", "gold");
     callAgain(stage);
 
-    assertThat(stage.alerts()).extracting(Command.Alert::rule).containsExactlyInAnyOrder("byPlan", "direct");
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::rule)
+        .containsExactlyInAnyOrder("byPlan", "direct");
     assertThat(stage.gaps()).extracting(Command.Gap::rule).containsOnly("nested");
   }
 
@@ -143,11 +145,15 @@ class FirstFillingTest {
 
   private static Change row(Stage stage, String table, String key, String value) {
     return TableRows.of(
-        TableSchema.named(table, stage.world.script.tables()).orElseThrow(), List.of(new Value.Text(key), new Value.Text(value)));
+        TableSchema.named(table, stage.world.script.tables()).orElseThrow(),
+        List.of(new Value.Text(key), new Value.Text(value)));
   }
 
   private static void fill(Stage stage, String table, String key, String value) {
-    append(stage, ListCommands.edit(table, row(stage, table, key, value).toEdit().build(), stage.active().nowMs()));
+    append(
+        stage,
+        ListCommands.edit(
+            table, row(stage, table, key, value).toEdit().build(), stage.active().nowMs()));
     stage.pass(1_500);
   }
 
