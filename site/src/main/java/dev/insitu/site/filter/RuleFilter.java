@@ -1,5 +1,7 @@
 package dev.insitu.site.filter;
 
+import dev.insitu.rules.Rule;
+import dev.insitu.rules.Predicate;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -77,6 +79,7 @@ public final class RuleFilter {
 
   private boolean enforced;
   private boolean lanePushes;
+  private boolean laneClaimsAll;
   private long keptFromMs;
   private long accounted;
   private long talliedBeat;
@@ -198,8 +201,9 @@ public final class RuleFilter {
   }
 
   /** Begins a report. A higher allowance needs no rescan, and is taken at once. */
-  void prepare(boolean laneHasGivenUp, LaneCache cache, Collection<RuleFilter> others) {
+  void prepare(boolean laneHasGivenUp, boolean claimsAll, LaneCache cache, Collection<RuleFilter> others) {
     lanePushes = laneHasGivenUp;
+    laneClaimsAll = claimsAll;
     long nowMs = site.closedMs();
     if (!enforced && cache.index().serves(rule())) {
       enforced = true;
@@ -324,7 +328,16 @@ public final class RuleFilter {
   // Costs.
 
   private boolean wantsAllowance() {
-    return plan != Plan.ADAPTIVE || !lanePushes && strategy.mode() == FilterStrategy.Mode.SILENT;
+    return plan != Plan.ADAPTIVE || !lanePushes && !laneClaimsAll && strategy.mode() == FilterStrategy.Mode.SILENT;
+  }
+
+  /** Whether it reads every event, can have no allowance, and is here to stay. */
+  boolean claimsEveryKey() {
+    return share == WeightLevel.NONE
+        && rule().rule().body() instanceof Rule.Having having
+        && having.where() instanceof Predicate.Always
+        && rule().untilMs() == Time.MAX_TIME
+        && !rule().mayLag(site.closedMs());
   }
 
   boolean hasSliver(long timeMs) {
