@@ -97,8 +97,9 @@ public record KeySnapshot(
 
   private static Map<SiteId, Steps> withSilentSites(
       Map<SiteId, Steps> own, LaneRule rule, Span span, EvaluationContext context) {
-    Map<SiteId, Steps> ceilings = new LinkedHashMap<>();
-    for (SiteId site : context.allowances().allowing(rule)) {
+    List<SiteId> allowing = context.allowances().allowing(rule);
+    Map<SiteId, Steps> ceilings = new LinkedHashMap<>(2 * Math.max(allowing.size(), own.size()));
+    for (SiteId site : allowing) {
       ceilings.put(site, Objects.requireNonNull(context.allowances().of(rule, site)));
     }
     ceilings.putAll(own);

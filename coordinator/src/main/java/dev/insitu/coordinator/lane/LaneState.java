@@ -435,7 +435,7 @@ public final class LaneState {
     } else if (key == null && areHarmless(state, own, from)) {
       store.close(state, evictBeforeMs());
     } else {
-      own.forEach(statement -> open.onStatement(from, statement));
+      open.onStatements(from, own);
       if (!coverage.isComplete(state.key)) {
         own.forEach(statement -> noteGain(state, gainOf(state, statement)));
       }

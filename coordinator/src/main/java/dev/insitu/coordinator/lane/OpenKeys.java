@@ -74,12 +74,17 @@ public final class OpenKeys {
     }
   }
 
-  /** Opens the key of a statement that has been applied to its state. */
-  void onStatement(ShardBatch.Statements from, Statement.OfKey statement) {
-    ShardBatch.Kind kind = from.kind();
-    OpenKey key = open(statement.key(), OpenKey.Origin.REPLAY);
+  /** Opens the key of some statements that have been applied to its state. */
+  void onStatements(ShardBatch.Statements from, List<Statement.OfKey> own) {
+    OpenKey key = open(own.get(0).key(), OpenKey.Origin.REPLAY);
     key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
     key.hasStatements = true;
+    own.forEach(statement -> onStatement(key, from, statement));
+    wake(key);
+  }
+
+  private void onStatement(OpenKey key, ShardBatch.Statements from, Statement.OfKey statement) {
+    ShardBatch.Kind kind = from.kind();
     if (statement instanceof Statement.Resend resend) {
       addFresh(key, Span.from(resend.changedFromMs()));
       if (key.fetch != null) {
@@ -89,7 +94,6 @@ public final class OpenKeys {
       addNews(key, from, statement);
     }
     key.noteCause(causeOf(from, statement));
-    wake(key);
   }
 
   private OpenKey.Origin causeOf(ShardBatch.Statements from, Statement.OfKey statement) {

@@ -49,6 +49,9 @@ public final class KeyState {
     /** As how many ordinary events its pushed ones count. */
     long eventUnits;
 
+    private @Nullable Terms counted;
+    private long countedUnits;
+
     Party(SiteId site) {
       this.site = site;
     }
@@ -70,7 +73,17 @@ public final class KeyState {
     }
 
     private long units() {
-      return eventUnits + KeyStateStore.unitsOf(terms);
+      return eventUnits + unitsOfTerms();
+    }
+
+    /** A crowd's key has the terms of many sites under many rules, and few of them change. */
+    @SuppressWarnings("ReferenceEquality")
+    private long unitsOfTerms() {
+      if (counted != terms) {
+        counted = terms;
+        countedUnits = KeyStateStore.unitsOf(terms);
+      }
+      return countedUnits;
     }
 
     /** Whether something that the site has said of this instant or a later one must be fetched. */
@@ -331,7 +344,7 @@ public final class KeyState {
             + (pages == null ? 0 : pages.pageCount())
             + (long) Character.BYTES * key.length() / KeyStateStore.OBJECT_BYTES;
     for (Party party : parties) {
-      units += KeyStateStore.unitsOf(party.terms);
+      units += party.unitsOfTerms();
     }
     return units * KeyStateStore.OBJECT_BYTES;
   }
