@@ -97,8 +97,16 @@ public class SiteTest {
       this(limits, pages, new HeapStore(), LANE);
     }
 
+    Harness(Topology topology) {
+      this(topology, FloodLimits.USUAL, new HeapPages(), new HeapStore(), LANE);
+    }
+
     Harness(FloodLimits limits, Pages pages, SortedStore archives, LaneSpec lane) {
-      site = newSite(limits, pages);
+      this(TOPOLOGY, limits, pages, archives, lane);
+    }
+
+    private Harness(Topology topology, FloodLimits limits, Pages pages, SortedStore archives, LaneSpec lane) {
+      site = newSite(topology, limits, pages);
       site.keepArchivesIn(archives);
       site.onLeadership(true);
       pass(0);
@@ -114,7 +122,7 @@ public class SiteTest {
 
     /** The same with the archives of a snapshot. */
     Harness(Harness leader, SortedStore archives) {
-      site = newSite(FloodLimits.USUAL, new HeapPages());
+      site = newSite(TOPOLOGY, FloodLimits.USUAL, new HeapPages());
       site.keepArchivesIn(archives);
       log.addAll(leader.log);
       applied = (int) leader.site.trimIndex();
@@ -125,10 +133,10 @@ public class SiteTest {
       tell(SUBSCRIBE);
     }
 
-    private Site newSite(FloodLimits limits, Pages pages) {
+    private Site newSite(Topology topology, FloodLimits limits, Pages pages) {
       return new Site(
           "s0a",
-          TOPOLOGY,
+          topology,
           limits,
           pages,
           this,
