@@ -105,7 +105,8 @@ public class SiteTest {
       this(TOPOLOGY, limits, pages, archives, lane);
     }
 
-    private Harness(Topology topology, FloodLimits limits, Pages pages, SortedStore archives, LaneSpec lane) {
+    private Harness(
+        Topology topology, FloodLimits limits, Pages pages, SortedStore archives, LaneSpec lane) {
       site = newSite(topology, limits, pages);
       site.keepArchivesIn(archives);
       site.onLeadership(true);

@@ -176,7 +176,10 @@ public final class FilterPlanner {
             WeightLevel.weight(survey.get(filter)) / Statement.Survey.EVENTS / bySite.size();
       }
     }
-    FilterChoice best = choose(rule, weights);
+    boolean allClaimed =
+        context.lane().members().stream()
+            .anyMatch(it -> it.readsEveryEvent() && context.allowedPartOfHit(it) == 0);
+    FilterChoice best = choose(rule, weights, allClaimed);
     Map<String, List<ColumnRange>> ranges = rule.spec().ranges();
     if (best.inUse() != FilterChoice.of(rule.spec().filter()).inUse()) {
       ranges = Map.of();
@@ -199,12 +202,20 @@ public final class FilterPlanner {
         && !isSuccessor(rule);
   }
 
-  /** What the rule is to weigh by, given the mean event's weight under each of its candidates. */
-  static FilterChoice choose(LaneRule rule, double[] weights) {
+  /**
+   * What the rule is to weigh by, given the mean event's weight under each of its candidates.
+   *
+   * @param allClaimed whether its lane has every key claimed. Any event then counts for its site,
+   *     whatever the rule's WHERE.
+   */
+  static FilterChoice choose(LaneRule rule, double[] weights, boolean allClaimed) {
     List<Filter> filters = rule.candidates();
     IntPredicate countsSites = it -> filters.get(it).mostAtOneSite() < Double.POSITIVE_INFINITY;
     IntToDoubleFunction cost =
-        it -> rule.isCertain() && countsSites.test(it) ? MOVES * weights[it] : weights[it];
+        it ->
+            rule.isCertain() && countsSites.test(it)
+                ? MOVES * (allClaimed ? filters.get(it).heaviest() : weights[it])
+                : weights[it];
     FilterChoice now = FilterChoice.of(rule.spec().filter());
     int lightest =
         IntStream.range(0, weights.length)

@@ -23,20 +23,29 @@ class FilterPlannerTest {
     LaneRule rule = LaneRule.alone(rule("PATTERN (a b) DEFINE a AS x > 0, b AS x > 900"));
     double[] weights = {0.9, 0.001};
 
-    assertThat(FilterPlanner.choose(rule, weights)).isEqualTo(new FilterChoice(1, 0b1));
+    assertThat(FilterPlanner.choose(rule, weights, false)).isEqualTo(new FilterChoice(1, 0b1));
   }
 
   @Test
   void aCountOfSitesIsPreferredToASmallCountOfAllEvents() {
     LaneRule rule = LaneRule.alone(rule("HAVING COUNT(*) >= 6 AND COUNT(DISTINCT site) >= 3"));
 
-    assertThat(FilterPlanner.choose(rule, new double[] {1.0 / 6, 1.0 / 3}).inUse()).isEqualTo(1);
-    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 0.006}).inUse())
+    assertThat(FilterPlanner.choose(rule, new double[] {1.0 / 6, 1.0 / 3}, false).inUse())
+        .isEqualTo(1);
+    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 0.006}, false).inUse())
         .as("however few of all events pass its WHERE")
         .isEqualTo(1);
-    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 1.0 / 3}).number())
+    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 1.0 / 3}, false).number())
         .as("but not to a large count")
         .isZero();
+  }
+
+  @Test
+  void aCountOfSitesLosesItsWhereIfEveryKeyIsClaimedAnyway() {
+    LaneRule rule = LaneRule.alone(rule("HAVING COUNT(*) >= 6 AND COUNT(DISTINCT site) >= 3"));
+
+    assertThat(FilterPlanner.choose(rule, new double[] {0.003, 0.006}, true).inUse()).isZero();
+    assertThat(FilterPlanner.choose(rule, new double[] {1.0 / 6, 1.0 / 3}, true).inUse()).isOne();
   }
 
   @Test

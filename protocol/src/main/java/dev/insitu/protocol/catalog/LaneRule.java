@@ -9,6 +9,7 @@ import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Judge;
+import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
@@ -239,6 +240,16 @@ public final class LaneRule {
   /** Whether the filter in use counts distinct sites. */
   public boolean countsSites() {
     return inUse().mostAtOneSite() < Double.POSITIVE_INFINITY;
+  }
+
+  /**
+   * Whether it is here to stay, and totals all events. Without an allowance it has every key
+   * claimed.
+   */
+  public boolean readsEveryEvent() {
+    return rule.body() instanceof Rule.Having having
+        && having.where() instanceof Predicate.Always
+        && untilMs() == Time.MAX_TIME;
   }
 
   /** Whether the event counts in some window that this member may alert on or revise. */

@@ -313,7 +313,7 @@ public final class LaneFilter {
       changed |= !rule.isEnforced();
       rule.prepare(
           pushing && (!anyNew || isNew(rule) && rule.strategy().recentSaid() >= meanSaid),
- claimsAll,
+          claimsAll,
           cache,
           rules.values());
     }

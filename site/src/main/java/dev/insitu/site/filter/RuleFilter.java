@@ -1,7 +1,5 @@
 package dev.insitu.site.filter;
 
-import dev.insitu.rules.Rule;
-import dev.insitu.rules.Predicate;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
@@ -201,7 +199,8 @@ public final class RuleFilter {
   }
 
   /** Begins a report. A higher allowance needs no rescan, and is taken at once. */
-  void prepare(boolean laneHasGivenUp, boolean claimsAll, LaneCache cache, Collection<RuleFilter> others) {
+  void prepare(
+      boolean laneHasGivenUp, boolean claimsAll, LaneCache cache, Collection<RuleFilter> others) {
     lanePushes = laneHasGivenUp;
     laneClaimsAll = claimsAll;
     long nowMs = site.closedMs();
@@ -328,16 +327,13 @@ public final class RuleFilter {
   // Costs.
 
   private boolean wantsAllowance() {
-    return plan != Plan.ADAPTIVE || !lanePushes && !laneClaimsAll && strategy.mode() == FilterStrategy.Mode.SILENT;
+    return plan != Plan.ADAPTIVE
+        || !lanePushes && !laneClaimsAll && strategy.mode() == FilterStrategy.Mode.SILENT;
   }
 
-  /** Whether it reads every event, can have no allowance, and is here to stay. */
+  /** Whether it reads every event, and can have no allowance. */
   boolean claimsEveryKey() {
-    return share == WeightLevel.NONE
-        && rule().rule().body() instanceof Rule.Having having
-        && having.where() instanceof Predicate.Always
-        && rule().untilMs() == Time.MAX_TIME
-        && !rule().mayLag(site.closedMs());
+    return share == WeightLevel.NONE && rule().readsEveryEvent() && !rule().mayLag(site.closedMs());
   }
 
   boolean hasSliver(long timeMs) {
