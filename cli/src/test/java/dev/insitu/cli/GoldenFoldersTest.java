@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.host.Build;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,6 +36,9 @@ class GoldenFoldersTest {
       finishesWhatWasUnderWay(cluster);
       Caller.await(() -> cluster.formats().equals(Set.of(reached.number())));
       assertThat(cluster.formats()).containsExactly(reached.number());
+      if (level == FeatureLevel.V14) {
+        refusesTables(cluster);
+      }
       if (level != FeatureLevel.NEWEST) {
         raisesTheLevelOnlyWithEveryNode(cluster, reached);
       }
@@ -165,6 +169,20 @@ class GoldenFoldersTest {
     cluster.caller("s0a").save(call("+whole") + call("+half"));
     assertThat(awaitRecords(cluster, 7).stream().skip(5))
         .containsExactlyInAnyOrder("alert twice +half", "alert everywhere +half");
+  }
+
+  private void refusesTables(GoldenCluster cluster) throws IOException {
+    Path table =
+        Files.writeString(folder.resolve("table.sql"), "CREATE TABLE t (k TEXT PRIMARY KEY)");
+    Path rule =
+        Files.writeString(
+            folder.resolve("rule.sql"),
+            "CREATE RULE r ON calls WITHIN 1 HOUR HAVING COUNT(*) FILTER (ON calls) > 1");
+
+    assertThat(cluster.run("tables", "create", table).err())
+        .contains("tables need feature level 15");
+    assertThat(cluster.run("rules", "put", rule).err())
+        .contains("FILTER (ON ...) need feature level 15");
   }
 
   private void raisesTheLevelOnlyWithEveryNode(GoldenCluster cluster, FeatureLevel level)

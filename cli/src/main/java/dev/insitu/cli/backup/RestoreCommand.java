@@ -151,7 +151,7 @@ public final class RestoreCommand implements Callable<Integer> {
   /** The same as {@link #lackingStreams}, for the tables. */
   private static List<TableSchema> lackingTables(RestoreSteps steps)
       throws IOException, InterruptedException {
-    List<TableSchema> present = TablesCommand.fetch(steps.coordinators());
+    List<TableSchema> present = StreamsCommand.declared(steps.coordinators()).tables();
     List<TableSchema> lacking = new ArrayList<>();
     for (String text : steps.head().getTablesList()) {
       TableSchema saved = Script.parseTable(text);

@@ -9,6 +9,7 @@ import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
 import dev.insitu.cli.client.Target;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
@@ -60,12 +61,9 @@ final class BacktestCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
+    Script declared = StreamsCommand.declared(coordinators);
     List<Rule> rules =
-        RulesCommand.chosen(
-            StreamsCommand.fetch(coordinators),
-            TablesCommand.fetch(coordinators),
-            RulesText.read(file),
-            name);
+        RulesCommand.chosen(declared.streams(), declared.tables(), RulesText.read(file), name);
     int shown = mostAlerts != null ? mostAlerts : output.isJson() ? Integer.MAX_VALUE : 20;
     boolean allHaveResults = true;
     for (Rule rule : rules) {

@@ -103,8 +103,9 @@ public final class ExplainCommand implements Callable<Integer> {
       return Script.parse(RulesFile.examplesText());
     }
     Nodes coordinators = target.coordinators();
-    List<Schema> streams = StreamsCommand.fetch(coordinators);
-    List<TableSchema> tables = TablesCommand.fetch(coordinators);
+    Script declared = StreamsCommand.declared(coordinators);
+    List<Schema> streams = declared.streams();
+    List<TableSchema> tables = declared.tables();
     return new Script(
         streams,
         coordinators

@@ -75,8 +75,9 @@ public final class RuleRestore {
   private List<SavedRule> put(Collection<SavedRule> versions, long backedUpMs)
       throws IOException, InterruptedException {
     List<SavedRule> restored = new ArrayList<>();
-    List<Schema> streams = StreamsCommand.fetch(coordinators);
-    List<TableSchema> tables = TablesCommand.fetch(coordinators);
+    Script declared = StreamsCommand.declared(coordinators);
+    List<Schema> streams = declared.streams();
+    List<TableSchema> tables = declared.tables();
     RulesUpdate rules = new RulesUpdate(coordinators, output, Query.NONE);
     RulesUpdate shadows = new RulesUpdate(coordinators, output, Query.NONE.with("shadow", true));
     for (SavedRule saved : versions) {

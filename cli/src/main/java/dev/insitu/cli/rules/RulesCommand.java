@@ -68,9 +68,10 @@ public final class RulesCommand {
           @Nullable String name)
       throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
-    List<Schema> streams = StreamsCommand.fetch(coordinators);
+    Script declared = StreamsCommand.declared(coordinators);
+    List<Schema> streams = declared.streams();
     RulesText source = RulesText.read(file);
-    List<TableSchema> tables = TablesCommand.fetch(coordinators);
+    List<TableSchema> tables = declared.tables();
     List<Rule> rules = chosen(streams, tables, source, name);
     requireRoom(rules, file);
     RulesUpdate update = new RulesUpdate(coordinators, output, shadow.query());
@@ -205,9 +206,10 @@ public final class RulesCommand {
       throws IOException, InterruptedException {
     List<Rule> rules;
     if (target.isGiven()) {
-      List<Schema> streams = StreamsCommand.fetch(target.coordinators());
+      Script declared = StreamsCommand.declared(target.coordinators());
+      List<Schema> streams = declared.streams();
       RulesText source = RulesText.read(file);
-      List<TableSchema> tables = TablesCommand.fetch(target.coordinators());
+      List<TableSchema> tables = declared.tables();
       rules = source.rulesFor(streams, tables);
       requireStreams(streams, rules, file);
       if (!source.declaresStreams() && !rules.get(0).namedLists().isEmpty()) {

@@ -17,7 +17,7 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "streams", description = "Lists and changes the streams of a running cluster.")
 public final class StreamsCommand {
-  static final String PATH = "/v1/streams";
+  private static final String PATH = "/v1/streams";
 
   @Command(
       description =
@@ -65,11 +65,20 @@ public final class StreamsCommand {
 
   /** The streams as these nodes know them. */
   public static List<Schema> fetch(Nodes nodes) throws IOException, InterruptedException {
-    return nodes
-        .get(PATH)
-        .get("streams")
-        .valueStream()
-        .map(stream -> Script.parseStream(stream.get("text").asText()))
-        .toList();
+    return declared(nodes).streams();
+  }
+
+  /** The same with the tables, as a script without rules and lists. */
+  public static Script declared(Nodes nodes) throws IOException, InterruptedException {
+    JsonNode answer = nodes.get(PATH);
+    return new Script(
+        answer
+            .get("streams")
+            .valueStream()
+            .map(it -> Script.parseStream(it.get("text").asText()))
+            .toList(),
+        List.of(),
+        List.of(),
+        answer.path("tables").valueStream().map(it -> Script.parseTable(it.asText())).toList());
   }
 }

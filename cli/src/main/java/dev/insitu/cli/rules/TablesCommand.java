@@ -153,16 +153,6 @@ public final class TablesCommand {
     }
   }
 
-  /** The tables as these nodes know them. */
-  public static List<TableSchema> fetch(Nodes nodes) throws IOException, InterruptedException {
-    return nodes
-        .get(StreamsCommand.PATH)
-        .path("tables")
-        .valueStream()
-        .map(text -> Script.parseTable(text.asText()))
-        .toList();
-  }
-
   public static JsonNode declare(Nodes coordinators, TableSchema table)
       throws IOException, InterruptedException {
     return coordinators.change("PUT", pathOf(table.name()), table.text());
