@@ -33,6 +33,26 @@ It does so four times a second while it is being asked, and not at all otherwise
 
 Lookups run on the HTTP thread. A version of a list never changes, but three things beneath it did: the table of edits, a copy that takes the place of its layers, and the pages. The first two now need no lock, and the pages take one for each small copy.
 
+## What a lookup costs
+
+The aim was 10,000 a second on one core, at a p99 of 5 ms, in a list of 10 million.
+
+| | µs each | p99 when warm |
+| --- | --- | --- |
+| at first, with the quick compiler only | 97 | 48 to 759 ms |
+| with both compilers, routes split once, the date cached, and a small answer in one write | 65 | 6.8 to 24.7 ms |
+| without a further turn of the HTTP thread after a small answer | 56 to 60 | 4.0 to 4.6 ms |
+
+Each row is one run. The list is 5% of the cost, and the kernel half. A request allocates 8 kB, in no place more than 7% of it. The margin is thin, and a cold member misses it for about 24 s.
+
+## Edits go out twice a second
+
+An entry that travels alone costs 200 bytes, nearly all of it headers, and every site gets it. So a site is sent a list's edits at most every 500 ms, and a gateway reads them once for all its sites.
+The first edit after a pause goes at once. In one run before and one after, 1,000 bars at once took 0.87 s and 1.25 s.
+
+On the rig, with 400 sites and 20 planted matches a second, `THEN` took the sites' lines from 4,310 to 5,990 bytes for 1,000 events. Of that, 740 are the updates, 290 headers, and 450 the catalog, which the first filling changes.
+Both runs were overloaded on their two cores and missed the deadlines, so they tell nothing of times. No run without the pause was finished to compare with.
+
 ## Wrong guesses
 
 - `simulate` runs the real state machine, so it acted, which it must not. It now takes `THEN` off its rules.
