@@ -29,7 +29,17 @@ All runs gave the same 50 alerts, the slowest in 879 ms. A message costs 44 byte
 With headers the peak fell from 351 to 116. The second change is idle here once the first is made, and `ClaimSizesTest` shows it by itself.
 The third saves 4 bytes here, and more where a callee takes 29 bits. It costs an alert under one request more.
 
-We don't know whether the filter changed in the runs at the full size. Their pulls were fewer than this, and their pushes fit either.
+## At the full size
+| wire bytes on the lines per 1,000 events | all | pushes | headers | claims | target |
+| --- | --- | --- | --- | --- | --- |
+| steady, before and at 812f31e5d | 148, 147 | 79, 74 | 35, 39 | 30, 31 | 120 |
+| the peak | 238, 257 | 140, 138 | 67, 87 | 25, 25 | 180 |
+
+These are single runs, with much other work between them. **Both targets are missed, and the gain that we expected did not come.** The pulls' own bytes stayed the same, so it seems that the filter had never changed at that size. Only the exhibits were saved.
+
+The headers show that nearly every request had a message to itself. A gateway [gathers its requests](wire-bytes-of-a-storm.md), but not within 2 s of any site's being 700 ms late, and one starved machine kept that true.
+Among 1,000 sites with ten slow ones it was always true, and a surge's broadcasts cost 760 bytes of headers. A gateway with a steady crowd of requests now gathers them whichever site is late.
+We reckon that at a fifth of the peak's headers and half of the surge's. It is not measured.
 
 ## What a storm's push must carry
 | field | bits at the full size | could it be left for the alerts? |

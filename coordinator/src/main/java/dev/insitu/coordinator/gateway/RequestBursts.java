@@ -21,17 +21,29 @@ final class RequestBursts {
   /** About so many messages in two seconds make a crowd. With fewer, little could be saved. */
   static final int CROWD = 100;
 
+  /**
+   * Twice a crowd is steady once it has lasted so long, which it never has just after a takeover.
+   */
+  static final long STEADY_MS = 2 * Timeouts.ALERT_DEADLINE_MS;
+
   private double recent;
 
   private long lastCameMs = Time.MIN_TIME;
   private long dueMs = Time.MAX_TIME;
   private long hurriedMs = Time.MIN_TIME;
+  private long thinMs = Time.MIN_TIME;
 
   void onRequest(long nowMs) {
     double faded = Math.exp((double) Math.min(0, lastCameMs - nowMs) / Timeouts.ALERT_DEADLINE_MS);
     recent = recent * faded + 1;
+    thinMs = recent < 2 * CROWD ? nowMs : thinMs;
     lastCameMs = nowMs;
     dueMs = Math.min(dueMs, nowMs + (recent >= CROWD ? LONGEST_WAIT_MS : 0));
+  }
+
+  /** Among hundreds of sites one is always late, so that is no reason to hurry a steady crowd. */
+  boolean isSteadyCrowd(long nowMs) {
+    return lastCameMs - thinMs >= STEADY_MS && nowMs - lastCameMs < HURRY_MS;
   }
 
   /** Returns whether the requests that have come must leave now. */

@@ -38,6 +38,19 @@ class RequestBurstsTest {
     assertThat(departures(60_000, 60_010, 1)).containsExactly(60_000L, 60_010L);
   }
 
+  @Test
+  void aCrowdIsSteadyOnlyOnceItHasLasted() {
+    departures(0, 3_000, 10);
+    assertThat(bursts.isSteadyCrowd(3_000)).isFalse();
+
+    departures(3_100, 5_000, 10);
+    assertThat(bursts.isSteadyCrowd(5_000)).isTrue();
+    assertThat(bursts.isSteadyCrowd(8_000)).isFalse();
+
+    departures(60_000, 60_500, 10);
+    assertThat(bursts.isSteadyCrowd(60_500)).isFalse();
+  }
+
   /** So many requests come every 10 ms between two instants. */
   private List<Long> departures(long firstMs, long lastMs, int each) {
     List<Long> left = new ArrayList<>();
