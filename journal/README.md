@@ -66,6 +66,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Starved sites, and the "headers" that kept them so](starved-sites.md).
 - [One scheduler for a site's line](one-scheduler-for-a-line.md), and [previews of the reports that wait for it](previews.md).
 - [A coordinator's processor time, and the memory of a claim](coordinator-processor-time.md).
+- [1,000 sites, 200 rules and a billion claims](a-thousand-sites.md): what grew with each.
 - [Winning back time for an alert](slack.md).
 - [One fault made alerts late after a stall](slack-after-a-stall.md) (open).
 - The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [rationed lookups](rationed-lookups.md), [a forecast of lookups that failed](forecast-of-lookups.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).

@@ -4,7 +4,7 @@
 In a steady storm on the rig, 10 million phones took 4.9 cores of the active team and 2.6 of the standby. That is about 400 µs and 100 kB of garbage for each pushed event,
 where [the benchmark](cost-of-a-statement.md) showed 50 µs. The aim was a third of the cores, 20 bytes for a standing claim, and no pause of over 50 ms.
 
-**The cores were missed by far, the bytes were met, and the pauses nearly.** The last section says what stands in the way.
+**The cores were missed by far, the bytes were met, and the pauses nearly.** The last two sections say what stands in the way, and what has changed [since then](#since-then).
 
 ## How it was measured
 The rig ran as `--cores 2 --members 1 --lose 2=s7 --matches 20`: 2.5 million phones, with about 3,000 pushes and 3,700 claims a second. Its eight cores were its own, but the machine's other 24 were busy,
@@ -113,3 +113,25 @@ Those windows differ by one event, but a kept joint distribution would take 77 k
 
 What is left, by size: lay a link's models out in one array, so that they can be fetched ahead; hand the core thread its reports once for each poll, and not each with a wake-up;
 and, on a standby, the fingerprints of `HeldParts`, which were 9.5% of its Java time at the full size's peak. Where sites have allowances, each rise of one still rescans all near keys, which was a fifth of the simulated shards' time.
+
+## Since then
+A lone claim now takes [under 20 bytes](a-thousand-sites.md#a-lone-claim). The core thread takes the sites' reports once for each poll (`GatheringExecutor`), and a poll walks all sites in three fewer places.
+With one member, that thread had woken 613 times a second. With two, it now wakes 138 to 155 times. A report waits 5 ms longer for that on average. We did not time these changes one by one.
+
+These are `rig --lose 2=s7 --matches 20 --history 400 --seconds 40` on 32 idle cores, in turn, with seeds 76100 to 76102. The later build also has other work, on bytes above all. Every promise held in all six.
+
+| | 1f8eb5500 | 9b3a0b08f | aim |
+| --- | --- | --- | --- |
+| the active team's cores | 1.61, 1.61, 1.36 | 1.43, 1.37, 1.28 | 1.5 |
+| the standby's | 1.02, 0.96, 0.93 | 1.13, 0.93, 0.89 | |
+| the slowest alert, ms | 1,286, 942, 1,239 | 976, 937, 1,248 | 1,000 |
+| the longest pause of any coordinator, ms | 87, 83, 142 | 100, 37, 39 | 50 |
+
+Each pair favours the later build, but the ranges overlap. The earlier build took 1.9 to 2.1 cores on another day and with 600 s of history, so most of the way to the aim is the machine and the shorter history.
+In two local runs we saw the slowest alert come in the five seconds in which the site is cut off. It has to wait for that to be noticed, which no core changes.
+
+**Waves with a hot number** ran once, on eight cores with two members in each team. The active team took 0.7 to 0.8 cores, and 1.7 while the number was rushed. Then 44 of 1,200 alerts were late, by up to 1.6 s, and healthy sites were named.
+The rig's own sites lagged by 767 ms, so it called the machine too busy. We have still not shown a gain there.
+
+**An idle coordinator takes about 0.11 cores,** as a mirror in the third location does on that rig, with the log and the rig's questions. Four threads wake 100 times a second, and a poll from cold caches takes 150 to 280 µs.
+No method in it has a tenth. To reach 0.05 those threads must sleep until something is due, which changes the timing of every failover. We left it.
