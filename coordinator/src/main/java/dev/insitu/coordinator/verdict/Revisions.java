@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.verdict;
 
+import java.util.HashMap;
 import dev.insitu.alertlog.owed.UnrevisedAlerts;
 import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.coordinator.evaluation.CountedParts;
@@ -101,6 +102,12 @@ public final class Revisions {
   /** The sites for whose return the records are being read again. */
   private final Set<String> returned = new HashSet<>();
 
+  /**
+   * By site, the first record that has been left to its return. While one site stays away every
+   * alert is such a record, and another's return must not have them all read again.
+   */
+  private final Map<String, Long> firstLeftTo = new HashMap<>();
+
   /** The offsets of the records that wait for a second site, and of those now to be tried again. */
   private final LongSet setAside = new LongOpenHashSet();
 
@@ -150,6 +157,7 @@ public final class Revisions {
       } else if (unrevised.has(queue, task.offset)) {
         due.add(task);
       } else {
+        task.unheard.clear();
         drop(task);
       }
     }
@@ -179,8 +187,12 @@ public final class Revisions {
     if (!back.isEmpty() || !setAside.isEmpty()) {
       returned.addAll(back);
       retried.addAll(setAside);
+      for (String site : back) {
+        nextOffset = Math.min(nextOffset, firstLeftTo.getOrDefault(site, nextOffset));
+        firstLeftTo.remove(site);
+      }
+      nextOffset = setAside.longStream().reduce(nextOffset, Math::min);
       setAside.clear();
-      nextOffset = 0;
       reading = true;
     }
   }
@@ -194,6 +206,7 @@ public final class Revisions {
   private void readAllAgain() {
     nextOffset = 0;
     firstNewOffset = 0;
+    firstLeftTo.clear();
     setAside.clear();
     reading = true;
   }
@@ -251,11 +264,13 @@ public final class Revisions {
     tasks.remove(task.offset);
     due.remove(task);
     task.window.cancel();
+    task.unheard.forEach(site -> firstLeftTo.merge(site.name(), task.offset, Math::min));
   }
 
   private void start(long offset, Command.Alert alert) {
     WindowFetch window = WindowFetch.of(lanes, alert, environment, shard);
     if (window == null || window.outlastsMember() && alert.asOfMs() >= window.member.untilMs()) {
+      alert.unheard().forEach(site -> firstLeftTo.merge(site, offset, Math::min));
       return;
     }
     Task task =
