@@ -11,10 +11,25 @@ final class SiteCredit {
   private long window;
   private long left;
   private long withheldUntilMs = Time.MIN_TIME;
+  private long renewedMs = Time.MIN_TIME;
+
+  // Its share of the BacklogPace, while the site is given up.
+  private long backlogWindow = Credits.UNLIMITED;
+  private long restMs;
 
   SiteCredit(long window) {
     this.window = window;
     this.left = window;
+  }
+
+  /** From now on it grants at most so much, and only once in so long. */
+  void pace(long most, long everyMs) {
+    backlogWindow = most;
+    restMs = everyMs;
+  }
+
+  boolean isPaced() {
+    return restMs > 0;
   }
 
   long left() {
@@ -32,17 +47,23 @@ final class SiteCredit {
 
   /** Whether the site is due further credit, and can't have it yet. */
   boolean isWithheld(long nowMs) {
-    return nowMs < withheldUntilMs && isLow();
+    return mustWait(nowMs) && isLow();
   }
 
   /** Fills the window once half of it is spent, and returns whether the site must be told. */
-  boolean renew(long latestWindow, long nowMs) {
-    if (nowMs < withheldUntilMs || latestWindow == window && !isLow()) {
+  boolean renew(long usualWindow, long nowMs) {
+    long latestWindow = Math.min(usualWindow, backlogWindow);
+    if (mustWait(nowMs) || latestWindow == window && !isLow()) {
       return false;
     }
+    renewedMs = nowMs;
     window = latestWindow;
     left = latestWindow;
     return true;
+  }
+
+  private boolean mustWait(long nowMs) {
+    return nowMs < withheldUntilMs || nowMs - renewedMs < restMs;
   }
 
   boolean isLow() {

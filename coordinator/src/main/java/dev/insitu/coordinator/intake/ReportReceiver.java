@@ -317,6 +317,11 @@ public final class ReportReceiver implements SiteGateway.Owner {
     return dispatcher.stats().stream().anyMatch(shard -> shard.delayMs() > topology.beatMs());
   }
 
+  @Override
+  public long delayMs() {
+    return dispatcher.delayMs(nowMs);
+  }
+
   /** Whether a batch has lately waited long for its shard, while some site was unheard. */
   public boolean areShardsSlow() {
     return Math.abs(nowMs - delayedMs) < Timeouts.ALERT_DEADLINE_MS;

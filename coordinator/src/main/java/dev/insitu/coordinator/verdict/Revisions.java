@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.verdict;
 
-import java.util.HashMap;
 import dev.insitu.alertlog.owed.UnrevisedAlerts;
 import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.coordinator.evaluation.CountedParts;
@@ -19,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;

@@ -226,6 +226,11 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
   }
 
   @Override
+  public long delayMs() {
+    return 0;
+  }
+
+  @Override
   public boolean isBehind() {
     return false;
   }
