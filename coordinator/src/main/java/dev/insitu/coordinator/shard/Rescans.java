@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * its own, and they take turns. So it neither sets back the pass of another nor waits for it.
  *
  * <p>Risen allowances share theirs. Among many sites and rules they never stop coming, so those
- * that come during a pass wait for the next, and every pass ends.
+ * that come during a pass wait for the next, and every pass ends. At most one begins in a beat.
  *
  * <p>While the sites' snapshots are loading, a pass visits the keys that have been looked up. One
  * for a risen allowance also has those looked up that the snapshots so far show to be near a hit,
@@ -139,6 +139,9 @@ final class Rescans {
   /** It serves for all passes that may have run without an absent site's keys. */
   private @Nullable RescanRequest lackingASite;
 
+  /** The beat in which the last shared pass began. */
+  private long sharedBeat = Long.MIN_VALUE;
+
   Rescans(Map<Integer, LaneState> lanes, LookupHints hints) {
     this.lanes = lanes;
     this.hints = hints;
@@ -228,6 +231,11 @@ final class Rescans {
     }
   }
 
+  /** Whether a pass may be waiting for the next beat. */
+  boolean awaitsBeat() {
+    return !passes.isEmpty() && passes.stream().anyMatch(it -> it.isShared && it.scan == null);
+  }
+
   /** Those of the unfinished passes. The list is immutable. */
   List<RescanRequest.Scope> scopes() {
     if (scopes == null) {
@@ -253,7 +261,12 @@ final class Rescans {
 
   /** Takes one pass a step further, and returns whether any could go on. */
   boolean advance(PieceLimits limits, boolean loading, long nowMs) {
+    if (passes.isEmpty()) {
+      return false;
+    }
     int window = limits.items(WINDOW);
+    long beat =
+        lanes.values().stream().findAny().map(it -> nowMs / it.context().beatMs()).orElse(nowMs);
     boolean isSharedUnderWay = false;
     for (Pass pass : passes) {
       if (!loading && pass.isEarly) {
@@ -262,8 +275,10 @@ final class Rescans {
       isSharedUnderWay |= pass.isShared && pass.scan != null && !pass.isOver;
     }
     for (Pass pass : passes) {
-      boolean waits = pass.isShared && pass.scan == null && isSharedUnderWay;
+      boolean begins = pass.isShared && pass.scan == null;
+      boolean waits = begins && (isSharedUnderWay || beat == sharedBeat);
       if (!pass.isOver && !waits && pass.mayAdvance(window, nowMs)) {
+        sharedBeat = begins ? beat : sharedBeat;
         passes.remove(pass);
         pass.isEarly = loading;
         pass.isOver = pass.advance(window, nowMs);

@@ -455,7 +455,10 @@ final class ShardProcessor {
 
   Shard.Interest interest() {
     boolean waits =
-        !queries.isIdle() || !revisions.stream().allMatch(Revisions::isIdle) || !listed.isLogged();
+        !queries.isIdle()
+            || !revisions.stream().allMatch(Revisions::isIdle)
+            || !listed.isLogged()
+            || rescans.awaitsBeat();
 
     for (LaneEvaluator lane : evaluators.values()) {
       if (lane.hasProposals() || queries.hasPages()) {

@@ -169,8 +169,10 @@ final class KeyStateCodec {
     }
     for (int left = parties; left > 0; left--) {
       SiteId site = sites.atSeat(in.readVarInt());
-      KeyState.Party party =
-          site == null ? new KeyState.Party(new SiteId(0, "")) : state.partyOf(site);
+      KeyState.Party party = new KeyState.Party(site == null ? new SiteId(0, "") : site);
+      if (site != null) {
+        state.parties.add(party);
+      }
       readParty(in, party);
       state.eventUnits += site == null ? 0 : party.eventUnits;
     }
