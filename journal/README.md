@@ -63,6 +63,10 @@ One file for each key decision: the problem, the options with their numbers, and
 - [One source of truth on who is alive](liveness.md).
 - [Frontiers, and sites that are slow](frontiers.md).
 - [An alert does not wait for a slow site](slow-sites.md).
+- [What a slow site, and a risen allowance, cost the coordinators](slow-sites-cost.md)
+- [A site whose line is slow](slow-lines.md): its gateway speaks for it.
+- [Many sites that return at once](returning-backlogs.md) share one credit.
+- [Why a flood still makes alerts late on eight cores](floods-on-eight-cores.md)
 - [Starved sites, and the "headers" that kept them so](starved-sites.md).
 - [One scheduler for a site's line](one-scheduler-for-a-line.md), and [previews of the reports that wait for it](previews.md).
 - [A coordinator's processor time, and the memory of a claim](coordinator-processor-time.md).

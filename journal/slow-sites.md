@@ -89,11 +89,11 @@ A held match was 0.3 to 0.6 s late in each run too. The standby counted as 30 s 
 We guessed that the answers to those keys' pulls were to blame, since they make their keys live work. 4e8f34dac keeps such keys overdue. One run of the later build had two returns of 80 sites after 28 s, the first without that change and the second with it.
 Neither had a late alert: the slowest took 1,937 and 1,430 ms. The first page of the pending list took 1.6 and 1.4 s, which fails the run.
 But the second return had warm code, and counting the turns showed that answers caused only about 700 of 14,000. The wait was in the shards' mailboxes, up to 818 ms, where no live statement can pass a backlog. So we took the change back.
-The guard for that, `holdsUpShards`, withholds *further* credit, and each of these backlogs may well fit its site's first. A mailbox of their own for unheard sites' statements is the next thing to try.
+The guard for that, `holdsUpShards`, withholds *further* credit, and each of these backlogs may well fit its site's first. They [share one credit](returning-backlogs.md) now.
 
 ## What stands in the way
 - A site that closes its beats on time but is late with an answer says nothing. Answers share the beat's report, so that takes a pull which waits for room on the line.
 - After a cold takeover every key needs each heard site's lookup, so a slow site is given up as before.
 - A costly key gets only one try. If an old window of it has an event at a slow site, its later windows wait too. Seed 110001000741003 has two such alerts, of 2.4 s.
 - A returning site's backlog is still read in order, and the site is unheard until its end. Alerting a match in it sooner needs the site's word that the rest has nothing on that key, and an order that puts matches first. [Previews](previews.md) give the first, but only up to 128 kB. Not built.
-- Reports that are held up on their way, while the site is on time and its probes get through, still hold up all alerts. `SlowSiteTest` expects that to fail. Our links keep their order, so we know no real cause of it.
+- Reports that are held up on their way were left open here. [The gateway now speaks for such a site](slow-lines.md).

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.intake;
 
+import dev.insitu.coordinator.shard.Shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -241,6 +242,23 @@ class SharedWorkersTest implements Workers {
   }
 
   /** Returns the id of the rule, which all sites have opened. */
+  @Test
+  void allowancesThatRiseOneAfterAnotherCauseOnePassInABeat() {
+    Steps little = Steps.NONE.raise(nowMs(), Time.MAX_TIME, WeightLevel.NONE + 1);
+    for (SiteId site : List.of(S0, S1)) {
+      say(site, new Statement.Allowance(0, BROAD, little, RuleWatermark.CURRENT));
+      dispatcher.dispatch(Shards.ALL, nowMs());
+      run(true);
+      assertThat(dispatcher.isRescanning(0, BROAD)).isEqualTo(site.equals(S1));
+    }
+    assertThat(dispatcher.shard(0).interest()).isEqualTo(Shard.Interest.BEATS);
+
+    closeBeat();
+    run(true);
+
+    assertThat(dispatcher.isRescanning(0, BROAD)).isFalse();
+  }
+
   private int put(String name, String where) {
     apply(new Command.PutRule(RULE.formatted(name, where), nowMs() - 10_000));
     dispatcher.followCatalog();
