@@ -24,10 +24,10 @@ import java.util.stream.Stream;
  * Gathers commands into entries of the replicated log. Safe for concurrent use.
  *
  * <p>The log is first in, first out, so a flood must wait here and not in it. Each rule's alerts
- * are a flow, and so is each other kind of command. A {@link CommitWindow} bounds the bytes in
- * flight, from the append until this coordinator has applied the entry. Any flow may fill it, but
- * one that has less than an equal share in flight may always send. So an alert of a quiet rule goes
- * out with the next flush, behind little more than one window.
+ * are a flow, and so is each other kind of command. A small window bounds the bytes in flight, from
+ * the append until this coordinator has applied the entry. Any flow may fill it, but one that has
+ * less than an equal share in flight may always send. So an alert of a quiet rule goes out with the
+ * next flush, behind little more than one window.
  *
  * <p>Nothing is retried and nothing times out. Whoever proposed a command looks at the state again
  * once its {@link Ticket} is done, and proposes what is then still due.
@@ -38,9 +38,8 @@ import java.util.stream.Stream;
  */
 public final class AlertProposer implements Proposer {
   /**
-   * The most that all evaluating coordinators together may have in flight. At 350 ms from append to
-   * apply, it carries 5,000 alerts a second of 600 bytes each. Applying it takes at most about 150
-   * ms.
+   * What all evaluating coordinators together may have in flight. At 350 ms from append to apply,
+   * it carries 5,000 alerts a second of 600 bytes each. Applying it takes at most about 150 ms.
    */
   public static final int WINDOW_BYTES = 1 << 20;
 
@@ -110,8 +109,6 @@ public final class AlertProposer implements Proposer {
     final List<Proposal> proposals;
     final Outbox.Taken taken;
     boolean isCopied;
-    long appendedMs;
-    long bytesInFlight;
 
     Entry(List<Proposal> proposals, Outbox.Taken taken) {
       this.bytes = encode(proposals, taken);
@@ -122,7 +119,6 @@ public final class AlertProposer implements Proposer {
 
   private final Function<byte[], CompletableFuture<?>> log;
   private final int windowBytes;
-  private final CommitWindow window;
 
   /** The flows that have commands queued or in flight, by rule name or by kind of command. */
   private final Map<Object, Flow> flows = new LinkedHashMap<>();
@@ -146,19 +142,6 @@ public final class AlertProposer implements Proposer {
   public AlertProposer(Function<byte[], CompletableFuture<?>> log, int proposers) {
     this.log = log;
     this.windowBytes = WINDOW_BYTES / proposers;
-    this.window = new CommitWindow(windowBytes);
-  }
-
-  /** Call it before each poll or flush. */
-  public synchronized void setTime(long nowMs) {
-    window.setTime(nowMs);
-  }
-
-  /** Alerts leave the blocks half of a window. */
-  private synchronized int roomForBlocks() {
-    long ofFlows = flows.values().stream().mapToLong(flow -> flow.bytesInFlight).sum();
-    long room = Math.max(window.bytes() / 2, window.bytes() - ofFlows);
-    return (int) Math.min(room, windowBytes / BLOCK_WINDOW_DIVISOR);
   }
 
   @Override
@@ -232,7 +215,7 @@ public final class AlertProposer implements Proposer {
       append(proposals, outbox.takeAll(proposals.stream().map(Proposal::shown).toList()));
     }
     if (!pausesBlocks()) {
-      Stream.generate(() -> outbox.takeNext(roomForBlocks()))
+      Stream.generate(() -> outbox.takeNext(windowBytes / BLOCK_WINDOW_DIVISOR))
           .takeWhile(taken -> !taken.parts().isEmpty())
           .toList()
           .forEach(taken -> append(List.of(), taken));
@@ -265,8 +248,6 @@ public final class AlertProposer implements Proposer {
     Entry entry = new Entry(proposals, taken);
     synchronized (this) {
       inFlight.add(entry);
-      entry.appendedMs = window.nowMs();
-      entry.bytesInFlight = inFlight.stream().mapToLong(sent -> sent.bytes.length).sum();
     }
     log.apply(entry.bytes)
         .whenComplete(
@@ -335,7 +316,7 @@ public final class AlertProposer implements Proposer {
     int entryBytes = ENTRY_BYTES;
     for (Flow flow : inOrder) {
       while (!flow.queued.isEmpty()
-          && (total < window.bytes() || flow.bytesInFlight * flows.size() < window.bytes())) {
+          && (total < windowBytes || flow.bytesInFlight * flows.size() < windowBytes)) {
         if (entryBytes >= ENTRY_BYTES) {
           entries.add(new ArrayList<>());
           entryBytes = 0;
@@ -357,9 +338,6 @@ public final class AlertProposer implements Proposer {
       if (isOver.test(entry)) {
         entries.remove();
         outbox.finish(entry.taken, applied);
-        if (applied) {
-          window.onCommitted(entry.appendedMs, entry.bytesInFlight);
-        }
         if (applied || pauseLeft == 0) {
           pause = applied ? 0 : Math.min(LONGEST_PAUSE, 2 * pause + 2);
           pauseLeft = pause;
