@@ -14,7 +14,7 @@ We profiled `rig --cores 2 --members 1 --lose 2=s7` with four slow sites and the
 | The context without the slow sites, which takes a walk over all sites, was made for each key. | not seen at 400 sites; 1% at 1,000 | It is made once for each move. | |
 
 In the run before, the rig's own sites were starved, so hundreds were slow in turn, as on the overloaded machines of the full size. The run after had half the phones, so **the two are not like for like.**
-In it the ten slow sites added about 0.1 of a core to 0.5, and none of 5,000 alerts was late. The slowest took 1,368 ms.
+In it the faults and the alerts took the coordinator from 0.4 to 0.6 cores, and none of 5,000 alerts was late. The slowest took 1,368 ms.
 What the hot number still adds is its own key: each change has all its events tested until the budget runs out, then again in the background, and once more for the pending list.
 
 One more cost we found by reading. Any site's return had all unrevised alerts read again, and while one site is away that is every alert of the last hour. Each shard now notes the first record that it has left to each site.
