@@ -30,9 +30,12 @@ The profile of the collapse was 40% `Rescans`, and nothing asks for a pass when 
 | A pull that went to all sites makes each a party of the key, and unpacking searched the parties for each. | They are appended. |
 | `OwedPulls` worked out all sites' ceilings for each site that owed an answer. | Once for each round. |
 
-RESULT
+A later run with 1,000 sites had the second and the fourth of those changes, and sites that take their allowances at once. It held five sites away and ten slow on 2.7 cores.
+It then showed revisions as a quarter of the shards' work: to ask whether one site may hold an event, they worked out the ceilings of all. They now work out that one.
+**We have no clean run of the last changes.** The one that we made shared its cores with other programs, and its sites lagged by up to 1.3 s.
 
 ## What stands in the way
 - A pass still reads all keys that lie on the scratch disk, and evaluates every key whose known events are a hit, although an alert may stand for it.
 - While sites come and go, all pending keys are evaluated again every 2 s (`Wakeups.sweep`), and the list is read from its start. Most have nothing to do with those sites, but only the log's index can tell.
+- After a promotion in a surge, the sites answered scans until the run ended. We suspect the replay from all sites that each absent site's return calls for (`ShardProgress.pay`), since it reaches further back the longer some site stays away. Not traced.
 - The first alert that names a site waits while that site's sent events are indexed.
