@@ -63,6 +63,21 @@ On the fourth day 9 claims are left, mostly of strangers, and 5 claims that have
 **A sweeping storm ends the allowance.** If a twentieth of a site's events are their keys' first heavy ones, pulls will follow within minutes, each to every site. The site used to wait until 18,000 of those had cost what claiming its keys would.
 That figure is reckoned for 30 million phones, and the change is tested only in `SeldomSeenKeysTest`.
 
+## The result
+These are record bytes per 1,000 events, with the standby, in single runs from a cold start (seed 811). The larger runs gave five alerts each, the slowest in 529 ms; they were not held against the reference.
+
+| | the first hour, before and now | its second half |
+| --- | --- | --- |
+| 200,000 phones at 400 sites: all | 489, 302 | 318, 270 |
+| 20,000 at 40 sites with the allowances of 400, and no alert: all | 403, 251 | 268, 235 |
+| of those, on the lines | 197, 130 | 120, 118 |
+
+**That is a third less and not half.** The lines are at the floor for named keys. Other work on the log's copies landed between the runs; those copies were 19 of the 489, and are 5 now.
+
+On 58 machines with 1,000 sites and 350,000 events a second, [claims on the lines](a-large-carrier.md) fell from 2,320 wire bytes per 1,000 events to 300, in seconds 30 to 60. Headers rose from 630 to 930, since every pull now goes to all sites.
+
+Sparse calls of a million phones cost 278 with the standby, where we aimed at 170. Their 27 claims per 1,000 events take 28 bits each on two links, which alone is 189.
+
 ## What failed, and what we did not build
 
 | option | outcome |
@@ -78,5 +93,5 @@ That figure is reckoned for 30 million phones, and the change is tested only in 
 
 ## What stands in the way
 - **A doubtful call must be named, twice.** The standby needs every claim.
-- **Each alert asks every site,** at 88 bytes of headers each. At 1,000 sites and two frauds a second, we reckon that at 700 wire bytes per 1,000 events, which is more than the claims.
+- **Each alert asks every site,** at 88 bytes of headers each. At 1,000 sites and two frauds a second, that is about 600 wire bytes per 1,000 events, and twice the claims.
 - **A quiet link learns slowly.** Its first hundred claims take 25 bits each and later ones 23, and at 200,000 phones a link has 70 in an hour.

@@ -54,4 +54,22 @@ At the peak, a third of the pushes' bytes are the harmless calls of alerted wind
 
 ## Late events
 Claims for events that were 5 to 20 s late each reached back by their own lateness, which took 3 bits to tell. They now reach back in steps of 41 s.
+In 20 minutes of a `mixed` storm at 60 sites with 2,000 phones, such lateness added 10.9% to the records, and 25% to the claims. It now adds 7.0%, and 3%.
 A late push still takes about 5 bits more for its time, and that is its entropy.
+
+## Rules that are dear
+No rule should cost a line over 1.1 times what sending its events does. These are record bytes on the lines over those of `central`, with the allowances of 400 sites and a beat of 2 s, on one seed.
+The first four rules are those that were once dear: pairs of numbers as keys, and steps that are compared. They ran for 15 minutes of a carrier's traffic at 16 sites. The others are made to keep most keys near a hit, and ran for 30 minutes at 8 sites.
+
+| rule | traffic | whole run | last third |
+| --- | --- | --- | --- |
+| the four | carrier | 0.02 to 0.44 | 0.02 to 0.43 |
+| 4 calls in ten minutes; 8 calls | carrier | 0.81; 0.46 | 1.02; 0.50 |
+| 2 sites in ten minutes | carrier | 1.01, and now 1.02 | 1.11, and now 1.02 |
+| 40 calls in ten minutes; 3,000 s | ordinary | 1.01; 1.00 | 1.02; 0.99 |
+| **12 calls in two minutes** | ordinary | 1.19, and now **1.18** | 1.16, and now **1.11** |
+
+A site went on filtering as long as that paid together with the log's copies, at its line's cost. It now also gives up when the line alone loses a tenth. Only the rows with two figures, and that of 8 calls, were run again.
+
+The last row still misses. The site reckons a push at 7 bytes, and there it takes 4. Reckoning by the rule's columns (f194bdab1) gave 1.12 and 1.07, but doubled the cost of 8 calls on the carrier's traffic, whose exhibits take 20 bytes.
+A site would have to learn what its pushes take from its link.
