@@ -38,7 +38,7 @@ public record ClusterView(
     return isStandby() ? standby : assignment;
   }
 
-  /** Of three teams, the voter of the one that is neither active nor the standby. */
+  /** Of three teams, the voter of the one that is neither active nor the standby, while the standby's is there. */
   public Optional<String> sparedVoter(Topology topology) {
     int active = assignment.activeLocation();
     int second = standby.activeLocation();
@@ -46,6 +46,7 @@ public record ClusterView(
             && assignment.isServing()
             && standby.isServing()
             && active != second
+            && topology.voters().contains(standby.lead())
         ? Optional.of(topology.teams().get(3 - active - second).members().get(0))
         : Optional.empty();
   }

@@ -49,7 +49,7 @@ public final class AlertProposer implements Proposer {
   /** A window is many entries, so that sending, syncing and applying overlap. */
   private static final int ENTRY_BYTES = WINDOW_BYTES / 16;
 
-  /** The window for blocks is so many times smaller. It carries about 70,000 events a second. */
+  /** The widest window for blocks is so many times smaller. It carries about 70,000 events a second. */
   private static final int BLOCK_WINDOW_DIVISOR = 2;
 
   /** In place of a position, for a command that needs no {@link Command.Fence}. */
@@ -109,6 +109,7 @@ public final class AlertProposer implements Proposer {
     final List<Proposal> proposals;
     final Outbox.Taken taken;
     boolean isCopied;
+    long appendedMs;
 
     Entry(List<Proposal> proposals, Outbox.Taken taken) {
       this.bytes = encode(proposals, taken);
@@ -119,6 +120,7 @@ public final class AlertProposer implements Proposer {
 
   private final Function<byte[], CompletableFuture<?>> log;
   private final int windowBytes;
+  private final BlockWindow blockWindow;
 
   /** The flows that have commands queued or in flight, by rule name or by kind of command. */
   private final Map<Object, Flow> flows = new LinkedHashMap<>();
@@ -142,6 +144,19 @@ public final class AlertProposer implements Proposer {
   public AlertProposer(Function<byte[], CompletableFuture<?>> log, int proposers) {
     this.log = log;
     this.windowBytes = WINDOW_BYTES / proposers;
+    this.blockWindow = new BlockWindow(windowBytes / BLOCK_WINDOW_DIVISOR);
+  }
+
+  /** Call it before each poll or flush. */
+  public synchronized void setTime(long nowMs) {
+    blockWindow.setTime(nowMs);
+    if (!inFlight.isEmpty()) {
+      blockWindow.onWaiting(inFlight.get(0).appendedMs);
+    }
+  }
+
+  private synchronized int roomForBlocks() {
+    return blockWindow.bytes(outbox.fullness());
   }
 
   @Override
@@ -215,7 +230,7 @@ public final class AlertProposer implements Proposer {
       append(proposals, outbox.takeAll(proposals.stream().map(Proposal::shown).toList()));
     }
     if (!pausesBlocks()) {
-      Stream.generate(() -> outbox.takeNext(windowBytes / BLOCK_WINDOW_DIVISOR))
+      Stream.generate(() -> outbox.takeNext(roomForBlocks()))
           .takeWhile(taken -> !taken.parts().isEmpty())
           .toList()
           .forEach(taken -> append(List.of(), taken));
@@ -248,6 +263,7 @@ public final class AlertProposer implements Proposer {
     Entry entry = new Entry(proposals, taken);
     synchronized (this) {
       inFlight.add(entry);
+      entry.appendedMs = blockWindow.nowMs();
     }
     log.apply(entry.bytes)
         .whenComplete(
@@ -338,6 +354,9 @@ public final class AlertProposer implements Proposer {
       if (isOver.test(entry)) {
         entries.remove();
         outbox.finish(entry.taken, applied);
+        if (applied) {
+          blockWindow.onCommitted(entry.appendedMs, entry.bytes.length);
+        }
         if (applied || pauseLeft == 0) {
           pause = applied ? 0 : Math.min(LONGEST_PAUSE, 2 * pause + 2);
           pauseLeft = pause;

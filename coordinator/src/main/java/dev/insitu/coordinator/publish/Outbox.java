@@ -220,6 +220,11 @@ public final class Outbox {
     return byShard.get(shard).unloggedByBeat.keySet().longStream().min().orElse(Long.MAX_VALUE);
   }
 
+  /** Its bytes, as a share of those with which it {@link #isBehind}. */
+  synchronized double fullness() {
+    return (double) bytes / MANY_BYTES;
+  }
+
   public synchronized boolean isBehind() {
     return bytes >= MANY_BYTES && !due.isEmpty();
   }

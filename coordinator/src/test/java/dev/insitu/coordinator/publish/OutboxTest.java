@@ -60,6 +60,43 @@ class OutboxTest {
   }
 
   @Test
+  void aBacklogWaitsOutsideALogThatIsShortOfTime() {
+    assertThat(slowestCommitMs(100)).isLessThan(350);
+  }
+
+  @Test
+  void aDistantLogThatHasTimeStillKeepsUp() {
+    assertThat(slowestCommitMs(500)).isLessThan(1_200);
+  }
+
+  /** After a takeover, 640 kB a second come for a log that takes 800. It must never be behind. */
+  private long slowestCommitMs(long leastMs) {
+    List<Long> dueMs = new ArrayList<>();
+    long busyMs = 0;
+    long slowestMs = 0;
+    int applied = 0;
+    int keys = 0;
+    for (long nowMs = 10_000; nowMs < 20_000; nowMs += 10) {
+      proposer.setTime(nowMs);
+      for (; applied < dueMs.size() && dueMs.get(applied) <= nowMs; applied++) {
+        proposer.onApplied(appends.get(applied).entry());
+      }
+      for (; keys < 22_000 + 32 * (nowMs - 10_000); keys++) {
+        add("+" + (1_000_000 + keys));
+      }
+      proposer.flush();
+      while (dueMs.size() < appends.size()) {
+        Block block = (Block) appends.get(dueMs.size()).commands().get(0);
+        busyMs = Math.max(busyMs, nowMs) + block.size() / 40;
+        dueMs.add(busyMs + leastMs);
+        slowestMs = Math.max(slowestMs, busyMs + leastMs - nowMs);
+      }
+      assertThat(outbox.isBehind()).isFalse();
+    }
+    return slowestMs;
+  }
+
+  @Test
   void anAlertIsNeverCommittedWithoutTheMarksOfItsKey() {
     add("+1");
     proposer.flush();
