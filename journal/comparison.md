@@ -6,6 +6,17 @@ against the reference. [The benchmarks' README](../benchmarks/README.md) says wh
 
     git worktree add ../baseline 0ed5cb3
 
+## With a standby
+
+One round of 842fa1370 and the baseline in turn, on eight cores of their own beside busy ones, with the command below and `--seed 8331`. Flink and `central` were not run again.
+
+| system | bytes per 1,000 events | of those, on sites' links | alert p50 (ms) | slowest alert (ms) | cores at the centre | cores at all sites | alerts checked | promises broken |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| baseline | 354 | 99 | 566 | 824 | 0.21 | 2.33 | 58 | 0 |
+| adaptive | 189 | 66 | 453 | 820 | 0.66 | 1.95 | 58 | 0 |
+
+With its standby, Insitu sends 53% of the baseline's bytes, and a twenty-first of the 3,940 that Flink sent below. Its coordinators take three times the baseline's processor time.
+
 ## On a quiet machine
 
 Measured with the nodes of a126984f, on 32 cores that did nothing else, over links of 1 Mbit/s. The command and the method are those of the next section, with `--seed 8331`.

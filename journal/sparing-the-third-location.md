@@ -72,7 +72,7 @@ At the full size a commit took 150 ms at the peak, where a round trip is 80. On 
 | full entries, both get all | 109, 101 | 138, 128 | 161, 175 |
 | **full entries, one is spared** | 98, 97 | 107, 108 | 125, 118 |
 
-So sparing is the mend too. The leader's thread still takes 7 to 8 µs, and the profile of the coder is flat. Two smaller changes were not measured alone:
+So sparing mends that part. The leader's thread still takes 7 to 8 µs, and the profile of the coder is flat. Two smaller changes were not measured alone:
 
 - A mirror's append waited on its lead behind the entries that were being applied. It now goes to the log from the link's thread.
 - Our first rule sent entries whole once a commit was 100 ms late. A burst could cause that, and the second copy then made it longer. While the standby keeps accepting entries, it now gets 300 ms.
@@ -92,5 +92,27 @@ Each push and each claim now crosses between locations once, at about what it ta
 | --- | --- | --- |
 | The feed carries each claim again. | On a carrier's first minutes at 1,000 sites, claims took 2,320 bytes per 1,000 events on the lines and 2,350 in the feed. | Feed only the keys that have more than one claim, and let a promoted team count one unknown claim for each other key until it has loaded them. That is a cold load of most keys at each takeover. |
 | A claim is mostly its key. | Sorting the claims of 5 s together would save about 3 bits of 32, by our sum. | It would put the standby 5 s behind, so we did not try it. |
-| The spared voter gets the counted events of each alert that leaves out a site. | Over 20 of the rig's 277 bytes, with one site away | Fetch them as the blocks' events are fetched. |
+| The spared voter gets the counted events of each alert that leaves out a site. | About 40 of the 276 bytes at the full size's peak, with one site away | Fetch them as the blocks' events are fetched. |
 | Each entry takes two packets to each follower. | Headers are 60 of those 277, and were 33 at the full size's peak. | Joining the spared voter's appends of 50 ms would save about 5 at that peak, and delay its readers. |
+
+## At the full size
+One run of 812f31e5d, with the command of [the third run](where-the-time-goes.md) and other changes too:
+
+| wire bytes per 1,000 events between locations | steady storm, before | now | the peak, before | now |
+| --- | --- | --- | --- | --- |
+| blocks and outlines | 138 | 68 | 262 | 151 |
+| the feed | 37 | 37 | 35 | 36 |
+| counted events | 2 | 2 | 22 | 52 |
+| headers | 19 | 18 | 33 | 31 |
+| all | 196 | 125 | 358 | 276 |
+
+We had expected 32 for the counted events. The feed no longer doubled before the peak: it took 33 in seconds 540 to 600, where it had taken 62. Distant mirrors took 270, where it had been 1,400.
+
+**The commit did not gain at the peak.** Half took up to 150 ms as before, and nine in ten up to 200, for 250. With 1,000 sites and hardly any events, half still took over 100 ms. So the coder was only a part of the cause.
+
+**The lead's death at the peak made 239 alerts late, where it had been 85.** The location's loss made one late. For the 8 s after that death, half of the commits took up to 600 ms, and the log carried about a sixth more than was offered.
+That is the time of a full window of blocks, behind which each alert waited. We could not tell what bounded the log: its leader's threads waited for cores, and it also coded entries for the dead lead's two mirrors. Three changes followed, and none has been measured on real processes:
+
+- The window for blocks is a quarter as wide after a promotion and while commits queue (`BlockWindow`). In a model of a log with a fifth to spare, the slowest commit then takes under 350 ms. A backlog that nears backpressure widens it again.
+- Mirrors without a lead follow the voter of a team that is not active.
+- No block is abridgeable while the standby's voter is away. They go whole then anyway, and with slow commits the coarser refusal would cost an alert a second commit.

@@ -38,7 +38,10 @@ public record ClusterView(
     return isStandby() ? standby : assignment;
   }
 
-  /** Of three teams, the voter of the one that is neither active nor the standby, while the standby's is there. */
+  /**
+   * Of three teams, the voter of the one that is neither active nor the standby, while the
+   * standby's is there.
+   */
   public Optional<String> sparedVoter(Topology topology) {
     int active = assignment.activeLocation();
     int second = standby.activeLocation();

@@ -49,7 +49,9 @@ public final class AlertProposer implements Proposer {
   /** A window is many entries, so that sending, syncing and applying overlap. */
   private static final int ENTRY_BYTES = WINDOW_BYTES / 16;
 
-  /** The widest window for blocks is so many times smaller. It carries about 70,000 events a second. */
+  /**
+   * The widest window for blocks is so many times smaller. It carries about 70,000 events a second.
+   */
   private static final int BLOCK_WINDOW_DIVISOR = 2;
 
   /** In place of a position, for a command that needs no {@link Command.Fence}. */

@@ -1,10 +1,11 @@
 package dev.insitu.coordinator.publish;
 
 import dev.insitu.protocol.cluster.Timeouts;
+
 /**
  * How many bytes of blocks may be on their way through the log. No alert can pass them, so while
- * commits queue up, a backlog waits in the {@link Outbox} instead. That is so after a takeover, when
- * the events of an election meet a new leader with cold connections.
+ * commits queue up, a backlog waits in the {@link Outbox} instead. That is so after a takeover,
+ * when the events of an election meet a new leader with cold connections.
  */
 final class BlockWindow {
   /** A commit that takes so much longer than the quickest has waited behind others. */
@@ -32,8 +33,8 @@ final class BlockWindow {
   }
 
   /**
-   * A backlog that is about to get sources refused widens it, as the commits may be slow for another
-   * reason than their bytes.
+   * A backlog that is about to get sources refused widens it, as the commits may be slow for
+   * another reason than their bytes.
    *
    * @param fullness 1 for a backlog with which the {@link Outbox#isBehind outbox is behind}
    */
