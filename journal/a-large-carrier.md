@@ -56,3 +56,6 @@ A quarter of the keys were checked, and no alert was missed, false or double. Bu
 
 With 200 rules (`insitu rulebooks --print 197 --seed 5` and the examples), 350,000 events a second collapsed within 10 s, with no fault. Pulls and limits went to all sites, at 7 bytes an event. Then the sites pushed 20 bytes an event.
 No alert came after second 30, and the median batch waited 25 s.
+
+## The third run: questions
+Does the load now fall after a location's loss in the surge? And do 24 rules hold at 350,000 events a second?

@@ -146,3 +146,6 @@ The seed was 83, and from second 200 the western location was active, which is 1
 
 No alert was missed, false or double, and 247 of 41,598 records were late. The cold start made none late, and the location's loss one, by 27 ms. **But the lead's death made 239 late, by up to 1.5 s,** where it had been 85.
 The standby then took 64 s to be warm. Slow sites with the hot number no longer triple the shards' work: they took 2.2 cores.
+
+## The fifth run: question
+Does the lead's death at the peak still make alerts late, and what do gathered requests save? The middle location is active at the peak, as in the first three runs.
