@@ -76,7 +76,7 @@ public record LostList(
       if (isOnTop && !rows.isRestored(own)) {
         return Optional.empty();
       }
-      edit.setReason(own.getReason());
+      edit.setReason(own.getReason()).setRule(own.getRule());
       boolean sitesWereTold =
           page.getAllExpiries()
               || (head.getExpiriesSentFrom() > 0 && editedIn >= head.getExpiriesSentFrom());

@@ -99,7 +99,7 @@ class LostListTest {
 
   @Test
   void laterEditsStayOnTopAndEarlierReasonsAreKept() {
-    edit(entry("early").setReason("ours").setExpiresMs(9_000), 2_000);
+    edit(entry("early").setReason("ours").setRule("bars").setExpiresMs(9_000), 2_000);
     ListVersion beforeTheLoss = log.lists().head("hot").getVersion();
     edit(entry("late"), 6_000);
     hold("s0", LOST);
@@ -110,7 +110,7 @@ class LostListTest {
     ListRows rows = log.lists().rows("hot");
     assertThat(lost().floor()).isEqualTo(beforeTheLoss);
     assertThat(lost().annotated(rows, Change.of("early", true), ListPage.getDefaultInstance()))
-        .contains(entry("early").setReason("ours").build());
+        .contains(entry("early").setReason("ours").setRule("bars").build());
     assertThat(lost().annotated(rows, Change.of("new", true), page))
         .contains(entry("new").setExpiresMs(8_000).build());
     assertThat(lost().annotated(rows, Change.of("late", true), page)).isEmpty();
