@@ -4,11 +4,12 @@
 A large carrier has 1,000 sites, 300 million phones and 200 rules. We asked what grows with each of those, and with their products. Nobody had run two of them together.
 
 **Three rules now hold at that size, through a surge to 3 million events a second. 200 rules did not.** The last section says why.
+Nor did three once a location was lost in the midst of that surge.
 
 ## How we knew
 - The simulator played 1,000 sites under the example rules and 197 from `insitu rulebooks --print`. Its counts are exact, and it can be profiled.
 - The rig played the same on eight cores, with 10 million of a carrier's phones. Its one process for all sites starves there, so its runs say nothing of deadlines. But they show what a coordinator does when many sites are late at once.
-- Runs on 58 machines had the real rates. [The field test](../docs/field-test.md) has their figures.
+- Runs on 58 machines had the real rates. They were [field tests](../docs/field-test.md#a-large-carriers-day).
 
 On the rig the active coordinator was full at 12,000 events a second, and its queue was 110 s long after two minutes.
 
