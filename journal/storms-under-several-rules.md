@@ -14,7 +14,7 @@ So we simulated the main rule together with the pattern, and logged every statem
 
 1. A site's survey leaves out the heavy events that another rule pushes under any of its filters.
 2. An event that goes anyway takes up to two more numbers along, if that spares a first claim. And all rules tighten after all have claimed.
-3. No exhibit goes in advance while the site sees a storm.
+3. No exhibit goes in advance while the site sees a storm (3244cf682). **We took this back.** At the full size it saved 5 bytes of pushes, and the headers rose by as many. And some alerts needed a further round for their evidence, which after an outage of all coordinators made them up to 54 ms late (`LateAlertsTest`).
 
 ## Figures
 The simulator played the 2,000 storm phones of a `mixed` storm of 40,000, at 16 sites with the allowances of 400, for 16 minutes. The figures are per 1,000 events of all phones, so they lack what innocent phones cost.
@@ -23,7 +23,7 @@ All runs gave the same 50 alerts, the slowest in 879 ms. A message costs 44 byte
 | | minutes 0 to 4: records on the lines, and messages | 4 to 8 | 8 to 12, the peak | 12 to 16 |
 | --- | --- | --- | --- | --- |
 | before | 66, 0.12 | 61, 1.86 | 103, 5.62 | 68, 1.80 |
-| the filter is never changed, alone | 67, 0.18 | 59, 0.35 | 83, 0.65 | 64, 0.67 |
+| the filter is never changed, alone, which is about what we keep | 67, 0.18 | 59, 0.35 | 83, 0.65 | 64, 0.67 |
 | all three changes | 63, 0.20 | 56, 0.38 | 83, 0.75 | 63, 0.71 |
 
 With headers the peak fell from 351 to 116. The second change is idle here once the first is made, and `ClaimSizesTest` shows it by itself.
@@ -35,7 +35,7 @@ The third saves 4 bytes here, and more where a callee takes 29 bits. It costs an
 | steady, before and at 812f31e5d | 148, 147 | 79, 74 | 35, 39 | 30, 31 | 120 |
 | the peak | 238, 257 | 140, 138 | 67, 87 | 25, 25 | 180 |
 
-These are single runs, with much other work between them. **Both targets are missed, and the gain that we expected did not come.** The pulls' own bytes stayed the same, so it seems that the filter had never changed at that size. Only the exhibits were saved.
+These are single runs, with much other work between them. **Both targets are missed, and the gain that we expected did not come.** The pulls' own bytes stayed the same, so it seems that the filter had never changed at that size. Only the exhibits were saved, and they go in advance again.
 
 The headers show that nearly every request had a message to itself. A gateway [gathers its requests](wire-bytes-of-a-storm.md), but not within 2 s of any site's being 700 ms late, and one starved machine kept that true.
 Among 1,000 sites with ten slow ones it was always true, and a surge's broadcasts cost 760 bytes of headers. A gateway with a steady crowd of requests now gathers them whichever site is late.

@@ -211,25 +211,23 @@ public final class Pushes {
     KeyHistory.Sent before = history.sent(seq);
     Projection columns = before == null ? push.columns() : before.columns().and(push.columns());
     double weight = 0;
-    boolean isStorm = false;
     for (RuleFilter other : rules) {
       LaneRule rule = other.rule();
-      isStorm |= other.foreseesPulls();
       if (!other.state().postpones(push.saved().event()) && rule.isRelevant(push.saved().event())) {
         double own = rule.countsSites() ? 0 : rule.weight(push.saved().event());
         columns = before != null || own >= NOTABLE ? columns.and(rule.columns()) : columns;
         weight = push.columns().covers(rule.columns()) ? Math.max(weight, own) : weight;
       }
     }
-    // Outside a storm, a key's first heavy events are often a fraud's. Others are asked for again
-    // if they matter.
+    // A key's first heavy events are often a fraud's. Later ones are asked for again if they
+    // matter.
     boolean exhibit =
         shown.contains(seq)
             || push.evidence() && history.sentCount() == 0 && pushes.size() == 1
             || before != null && before.exhibit()
             || (weight <= LaneRule.HEAVY
                 ? Exhibits.isChosen(seq, weight)
-                : push.evidence() || history.sentCount() == 0 && weight >= DECISIVE && !isStorm);
+                : push.evidence() || history.sentCount() == 0 && weight >= DECISIVE);
     return new Note.Pushed(
         cache.lane().id(),
         seq,
