@@ -63,7 +63,8 @@ At first only the lanes' archives outlived the log. Pages of events then ended a
 | Copy each batch as it expires | It needs no state, but half a minute of events expire in one task, and one piece of evidence would read a batch of up to 4 MB. |
 | Pieces of up to 128 events, handed over between the beats (`OldEvents`). **Chosen** | One write for a piece, and one range deletion for ten minutes. No verdict reads them, so members need not agree on them, and stored logs replay as before. |
 
-Only exhibits and investigations read a piece, and only if the archive lacks a column. The checker's excuse is gone.
+A call record of six columns takes 0.6 to 0.8 µs of the core and 40 bytes, beside the archive's 8 to 10 µs. That is from four passes over two million, into a store in the heap, on a busy machine.
+Only exhibits and investigations read a piece, and only if the archive lacks a column. The checker's excuse is gone, and the ordeal now reads the events back after runs of any length.
 
 ## Bytes
 

@@ -120,6 +120,8 @@ public final class History {
   /** Fingerprints by seq, which spares a second copy of every event. */
   final Map<Source, Long2LongMap> served = new HashMap<>();
 
+  long readBackMs = Time.MIN_TIME;
+
   /** By key. Only a simulation can tell of them. */
   final Map<String, List<Received>> received = new HashMap<>();
 
@@ -210,6 +212,11 @@ public final class History {
   /** How often an operator has given up events of this site so far. */
   public synchronized int lossesAt(String site) {
     return (int) losses.stream().filter(loss -> loss.site().equals(site)).count();
+  }
+
+  /** By this instant, the events that have outlasted their stream's lateness need not be served. */
+  public synchronized void readBackAt(long atMs) {
+    readBackMs = atMs;
   }
 
   /** A page of a site's events as read back at the end. Read all of a site's pages or none. */

@@ -109,7 +109,7 @@ public final class Latenesses {
     return byStream.keySet().stream().mapToLong(stream -> sureMs(stream, endMs));
   }
 
-  private long sureMs(String stream, long timeMs) {
+  long sureMs(String stream, long timeMs) {
     long lateMs = Long.MAX_VALUE;
     for (Change change : changesOf(stream)) {
       if (timeMs >= knownEverywhereMs(change.atMs())) {

@@ -16,8 +16,7 @@ final class SavedCheck {
   static void run(History history, List<Violation> violations) {
     history.served.keySet().forEach(source -> history.saved.putIfAbsent(source, new ArrayList<>()));
     history.saved.replaceAll((source, events) -> withoutRepeats(source, events, violations));
-    history.served.forEach(
-        (source, served) -> compare(source, kept(history, source), served, violations));
+    history.served.forEach((source, served) -> compare(history, source, served, violations));
     history.saved.forEach(
         (source, events) -> {
           // Several streams of one site may share its numbers.
@@ -61,17 +60,20 @@ final class SavedCheck {
   }
 
   private static void compare(
-      Source source, List<Saved> events, Long2LongMap served, List<Violation> violations) {
+      History history, Source source, Long2LongMap served, List<Violation> violations) {
     long known = 0;
     long harmed = 0;
-    for (Saved event : events) {
+    for (Saved event : kept(history, source)) {
       long seq = event.saved().seq();
+      long savedAtMs = event.saved().savedAtMs();
       boolean present = served.containsKey(seq);
       known += present ? 1 : 0;
       boolean intact =
           present
               ? served.get(seq) == History.fingerprint(event.saved())
-              : event.ackedAtMs() == Time.MAX_TIME;
+              : event.ackedAtMs() == Time.MAX_TIME
+                  || savedAtMs + history.lateness.sureMs(source.stream(), savedAtMs)
+                      < history.readBackMs;
       if (!intact && harmed++ == 0) {
         report(violations, source, (present ? "changed " : "lost ") + event.saved());
       }

@@ -6,7 +6,6 @@ import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.history.History;
 import dev.insitu.lab.traffic.RandomJoins;
 import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
@@ -540,13 +539,12 @@ public final class Ordeal {
         .record(history);
     world.coordinators.forEach(machine -> history.logEnded(machine.name, logEndOf(machine)));
 
-    if (world.timeline.nowMs() < Time.LATEST_MS) {
-      world.sites.forEach(
-          (site, members) -> {
-            Site member = members.get(random.nextInt(members.size())).site();
-            world.script.streams().forEach(stream -> readBack(stream.name(), site, member));
-          });
-    }
+    history.readBackAt(nowMs());
+    world.sites.forEach(
+        (site, members) -> {
+          Site member = members.get(random.nextInt(members.size())).site();
+          world.script.streams().forEach(stream -> readBack(stream.name(), site, member));
+        });
   }
 
   private void readBack(String stream, String name, Site site) {
