@@ -17,7 +17,7 @@ Each cell is one run with the readers: the sum over about 30 alerts of what each
 | | first round | second |
 | --- | --- | --- |
 | as it is | 10.5 s | 22.3 s |
-| The window into the log follows the commits' time (CW1) | 27.9 s | 14.3 s |
+| The window into the log follows the commits' time (94de05d0b) | 27.9 s | 14.3 s |
 | that, and the collector's options of `insitu node` | 13.4 s | 15.1 s |
 | that, and 400 MB of heap from the start | 6.2 s | 14.0 s |
 | only those two | 12.4 s | |
