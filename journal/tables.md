@@ -58,6 +58,13 @@ The last two lines differ by more than a lookup, because a rule with a table has
 
 Our first runs of this benchmark were void. Its catalog was of level 8, which has no filled lists, so every lookup was missing. We noticed because limits that differed a hundredfold gave the same count of statements.
 
+### On real nodes, which we can't explain
+
+With 12 nodes on eight cores, six senders got a site to save 358,000 events a second, and 101,000 once a rule tested each callee for a prefix. A second run gave 300,000 and 96,000, and 34,000 with a bound for each caller too.
+That is 7 µs an event for the prefix, where `Soak` shows 1. The packed path has not changed the ratio much: lists had given 248,000 and 107,000 on three cores.
+On a crowded machine, a list of 100,000 entries also cut the rate to under a third, and the same rule with `LIKE` did not cut it. No batch was refused, and the cores' threads were far from full.
+So something paces the senders. We suspect `AdmissionControl`, which slows to a half or a twelfth when a report is late, but have not shown it. **Look there first.**
+
 ## Bringing it to the sites
 
 [The manual](../docs/tables.md#costs) has the run with 10 million rows. The upload went into the log at 2.3 MB a second, and to each site at 1.4, both paced so as to delay no alert.
@@ -95,3 +102,4 @@ The ordeal's seeds with 2000000000000000 added draw all of this amid its faults,
 
 Seed 2002000008000000 had three matches that waited 12 to 14 s for a cut-off site. That site had sent events of their keys for other rules, and such a push takes along no answer of another lane's lists, and nothing for a rule on several streams.
 We take it for [the known needless hold](needless-holds.md#what-is-left), which lookups will make more common. The answers of a filled table are final, so a push could take them along.
+Of the first 32 seeds with tables, none gave a wrong or a missing alert, and five had late ones. Besides that one, two were the ordeal's own costly key, one was 54 ms late, and 3012000008000031 was up to 5.8 s late under four faults at once, for a cause that we did not find.
