@@ -102,4 +102,5 @@ The ordeal's seeds with 2000000000000000 added draw all of this amid its faults,
 
 Seed 2002000008000000 had three matches that waited 12 to 14 s for a cut-off site. That site had sent events of their keys for other rules, and such a push takes along no answer of another lane's lists, and nothing for a rule on several streams.
 We take it for [the known needless hold](needless-holds.md#what-is-left), which lookups will make more common. The answers of a filled table are final, so a push could take them along.
-Of the first 32 seeds with tables, none gave a wrong or a missing alert, and five had late ones. Besides that one, two were the ordeal's own costly key, one was 54 ms late, and 3012000008000031 was up to 5.8 s late under four faults at once, for a cause that we did not find.
+Of the first 36 seeds with tables, none gave a wrong or a missing alert, and five had late ones. Besides that one, two were the ordeal's own costly key, one was 54 ms late, and 3012000008000031 was up to 5.8 s late under four faults at once, for a cause that we did not find.
+No seed of the ranges that last for hours has been run to its end with tables.
