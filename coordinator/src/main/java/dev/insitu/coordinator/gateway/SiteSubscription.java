@@ -198,10 +198,12 @@ final class SiteSubscription implements ListSender.Line {
 
   /**
    * Whether a report that is missing must be on its way. The link flows, so it is not lost, and it
-   * waits neither here, nor for credit, nor behind much else that the site has had to say.
+   * waits neither here, nor for credit, nor behind much else that the site has had to say. A new
+   * gateway may begin seconds back, and has been owed nothing until it asked.
    */
   boolean isHeldUp(long withinMs, long nowMs) {
     return nowMs - spokeMs <= withinMs
+        && firstSubscribedMs <= nowMs - Timeouts.OVERDUE_MS - Timeouts.ROUND_TRIP_MS
         && path.equals(node)
         && closedBeat != Long.MIN_VALUE
         && !credit.isLow()

@@ -41,6 +41,12 @@ class OpenSeedsTest {
     assertThat(ordeal.run().verdict().violations()).isEmpty();
   }
 
+  /** It is mended. A promoted gateway judged a site between two reports of what it had missed. */
+  @Test
+  void aSiteIsNotHeldUpOnItsLineWhileANewGatewayCatchesUp() {
+    assertThat(violationsBesideLateness(12_010_950_003_310_001L, false)).isEmpty();
+  }
+
   private static List<Violation> violationsBesideLateness(long seed, boolean apart) {
     return new Ordeal(seed, apart, null)
         .run().verdict().violations().stream().filter(it -> it.kind() != Kind.LATE).toList();
