@@ -132,6 +132,28 @@ class FirstFillingTest {
     assertThat(stage.gaps()).extracting(Command.Gap::rule).containsOnly("nested");
   }
 
+  /**
+   * Only the archive still has the first calls, and no site the rows that they were saved under.
+   */
+  @Test
+  void aLateStreamKeepsWhatWasLookedUpForItsOldEvents() {
+    Stage stage =
+        new Stage(
+            STREAM.replace("BOOLEAN);", "BOOLEAN) LATE UP TO 6 HOURS;")
+                + "CREATE TABLE subs (phone TEXT PRIMARY KEY, plan TEXT);"
+                + rule("r", "10 MINUTES", "LOOKUP(subs.plan, caller) = 'gold'"));
+    fill(stage, "subs", "+2", "gold");
+    long firstMs = stage.active().nowMs();
+    stage.save("s0", List.of("+1", "+1", "+2", "+2"), 0.9, firstMs);
+    stage.pass(5_000);
+    fill(stage, "subs", "+1", "gold");
+    stage.pass(80 * 60_000);
+    stage.save("s1", List.of("+1", "+2"), 0.9, firstMs + 1);
+    stage.pass(5_000);
+
+    assertOnlyAlerts(stage, "r+2");
+  }
+
   private static Stage stageWithTables() {
     String plan = "LOOKUP(subs.plan, caller)";
     return new Stage(
