@@ -53,6 +53,15 @@ The first edit after a pause goes at once. In one run before and one after, 1,00
 On the rig, with 400 sites and 20 planted matches a second, `THEN` took the sites' lines from 4,310 to 5,990 bytes for 1,000 events. Of that, 740 are the updates, 290 headers, and 450 the catalog, which the first filling changes.
 Both runs were overloaded on their two cores and missed the deadlines, so they tell nothing of times. No run without the pause was finished to compare with.
 
+**A trickle of bars is dear at many sites.** With 3 matches a second, one run each:
+
+| | bytes for 1,000 events | of which headers | coordinators' cores | late alerts of 90 | lag of the rig's sites |
+| --- | --- | --- | --- | --- | --- |
+| without `THEN` | 1,683 | 269 | 0.63 | 0 | 0.4 s |
+| with it | 6,145 | 3,081 | 0.82 | 68 | 2.9 s |
+
+The rig called its machine too busy for the second run, and the cause of that lag is not known. Every site gets and confirms two updates a second, which is the first thing to look at.
+
 ## Wrong guesses
 
 - `simulate` runs the real state machine, so it acted, which it must not. It now takes `THEN` off its rules.
