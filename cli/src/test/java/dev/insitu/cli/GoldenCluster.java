@@ -39,8 +39,13 @@ final class GoldenCluster implements AutoCloseable {
   private final long clockErrorMs;
 
   GoldenCluster(FeatureLevel level, Path root) throws IOException {
+    this(Integer.toString(level.number()), root);
+  }
+
+  /** A format's later folders are named as in {@code 15-2}. */
+  GoldenCluster(String name, Path root) throws IOException {
     archive = root.resolve("archive");
-    Path zip = Path.of("src/test/golden/format-%d.zip".formatted(level.number()));
+    Path zip = Path.of("src/test/golden/format-%s.zip".formatted(name));
     if (Files.notExists(zip)) {
       throw new NoSuchFileException(
           zip.toString(),

@@ -67,6 +67,52 @@ class GoldenFoldersTest {
   }
 
   @Test
+  void lateStreamsFinerSumsActionsAndTablesGoOnWhereTheyWere() throws Exception {
+    try (GoldenCluster cluster = new GoldenCluster("15-2", folder)) {
+      cluster.startAll();
+      givesTheSameAnswers(cluster);
+      knowsItsIds(cluster);
+      int before = cluster.caller("c1").alerts().size();
+      cluster.heal();
+      assertThat(awaitRecords(cluster, before + 2).stream().skip(before))
+          .containsExactlyInAnyOrder("revision twice +cut", "alert everywhere +cut");
+      long oldMs = cluster.read("carrier.json").get(0).get("oldMs").asLong();
+      long savedMs = cluster.read("carrier.json").get(0).get("nowMs").asLong();
+
+      assertThat(saveCdr(cluster, "+barred," + oldMs + ",+barred,+9,1,6.00,10.00").get("repeats"))
+          .hasToString("1");
+      // The first has its other half at s1. The second's window ends before a person cleared it.
+      // The third is the hour's fourth.
+      saveCdr(cluster, "a," + (oldMs + 1) + ",+late,+9,1,6.00,10.00");
+      awaitRecords(cluster, before + 3);
+      saveCdr(cluster, "b," + (oldMs - 3_600_000) + ",+cleared,+9,1,11.00,10.00");
+      saveCdr(cluster, "c," + oldMs + ",+fourth,+9,1,11.00,10.00");
+      // Its first call keeps the price of 100 that it was saved with.
+      saveCdr(cluster, "d," + (savedMs + 1) + ",+dear,+882160,2001,0.00,10.00");
+      saveCdr(cluster, "e," + savedMs + ",+cheap,+882160,2031,0.00,10.00");
+      saveCsv(
+          cluster,
+          "cdr",
+          "plans",
+          "id,caller,callee,seconds,charge,credit\nf,+gone,+9,101,0,1\ng,+over,+9,101,0,1\n");
+
+      assertThat(awaitRecords(cluster, before + 7).stream().skip(before + 2))
+          .containsExactlyInAnyOrder(
+              "alert cdr_spend +late",
+              "alert cdr_spend +cleared",
+              "alert cdr_spend +fourth",
+              "alert cdr_dear +dear",
+              "alert cdr_over +over");
+      assertThat(cluster.run("lists", "show", "barred", "--entries").out().lines())
+          .containsExactly("+barred", "+late");
+    }
+  }
+
+  private static JsonNode saveCdr(GoldenCluster cluster, String row) throws Exception {
+    return saveCsv(cluster, "cdr", "row" + row.hashCode(), "id,time,caller,callee,seconds,charge,credit\n" + row);
+  }
+
+  @Test
   void listsTokensAndCasesCanBeChangedOnOldDataWithoutAnyCommandToUpgrade() throws Exception {
     try (GoldenCluster cluster = new GoldenCluster(FeatureLevel.V11, folder)) {
       cluster.startAll();
@@ -140,11 +186,16 @@ class GoldenFoldersTest {
 
   private static JsonNode saveRecords(GoldenCluster cluster, String key, String csv)
       throws Exception {
+    return saveCsv(cluster, "records", key, csv);
+  }
+
+  private static JsonNode saveCsv(GoldenCluster cluster, String stream, String key, String csv)
+      throws Exception {
     return Caller.JSON.readTree(
         cluster
             .caller("s0b")
             .call(
-                "/v1/streams/records/events?rejects=skip",
+                "/v1/streams/" + stream + "/events?rejects=skip",
                 request ->
                     request
                         .header("Content-Type", "text/csv")
