@@ -69,10 +69,16 @@ final class CommittedRules {
         .streams()
         .forEach(stream -> latenesses.add(new Command.PutStream(stream, Time.MIN_TIME)));
     AlertLogStateMachine replayed = Casework.openLog(world.topology, new InMemoryStore());
-    List<Command> unreplayed = new ArrayList<>();
+    List<List<Command>> unreplayed = new ArrayList<>();
     for (byte[] entry : world.alertLog.entries()) {
+      Command fence = null;
       for (Command command : CommandCodec.decode(entry)) {
-        unreplayed.add(command);
+        // A fence holds only within its entry, and without it the replay would refuse alerts.
+        fence = command instanceof Command.Fence ? command : fence;
+        unreplayed.add(
+            fence != null && command instanceof Command.Alert
+                ? List.of(fence, command)
+                : List.of(command));
         if (command instanceof Command.Refilter
             || command instanceof Command.PutStream
             || command instanceof Command.Recover
@@ -151,10 +157,10 @@ final class CommittedRules {
     }
   }
 
-  private void replay(Command command, AlertLogStateMachine replayed) {
+  private void replay(List<Command> entry, AlertLogStateMachine replayed) {
     long before = replayed.records().nextOffset();
-    replayed.apply(replayed.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
-    if (command instanceof Command.Alert alert && replayed.records().nextOffset() > before) {
+    replayed.apply(replayed.appliedIndex() + 1, CommandCodec.encode(entry));
+    if (entry.get(entry.size() - 1) instanceof Command.Alert alert && replayed.records().nextOffset() > before) {
       long shownMs = Math.min(alert.endMs(), alert.asOfMs() + Time.CLOCK_TOLERANCE_MS);
       answeredMs.merge(alert.rule(), shownMs, Math::max);
     }
