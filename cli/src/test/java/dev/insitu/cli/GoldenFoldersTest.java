@@ -109,7 +109,11 @@ class GoldenFoldersTest {
   }
 
   private static JsonNode saveCdr(GoldenCluster cluster, String row) throws Exception {
-    return saveCsv(cluster, "cdr", "row" + row.hashCode(), "id,time,caller,callee,seconds,charge,credit\n" + row);
+    return saveCsv(
+        cluster,
+        "cdr",
+        "row" + row.hashCode(),
+        "id,time,caller,callee,seconds,charge,credit\n" + row);
   }
 
   @Test

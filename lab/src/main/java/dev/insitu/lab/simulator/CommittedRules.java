@@ -160,7 +160,8 @@ final class CommittedRules {
   private void replay(List<Command> entry, AlertLogStateMachine replayed) {
     long before = replayed.records().nextOffset();
     replayed.apply(replayed.appliedIndex() + 1, CommandCodec.encode(entry));
-    if (entry.get(entry.size() - 1) instanceof Command.Alert alert && replayed.records().nextOffset() > before) {
+    if (entry.get(entry.size() - 1) instanceof Command.Alert alert
+        && replayed.records().nextOffset() > before) {
       long shownMs = Math.min(alert.endMs(), alert.asOfMs() + Time.CLOCK_TOLERANCE_MS);
       answeredMs.merge(alert.rule(), shownMs, Math::max);
     }
