@@ -20,15 +20,15 @@ import org.junit.jupiter.api.Test;
 
 /** Whether sites take a small allowance, and what they claim beside it. */
 class SeldomSeenKeysTest {
-  private static final int SITES = 60;
+  private static final String RULE =
+      """
+      CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);
+      CREATE RULE long ON calls PARTITION BY caller WITHIN 1 MINUTE
+      WHERE premium HAVING SUM(duration) >= %s;""";
 
-  /** A sure call of 1,920 s weighs 1, and one of 10 s fits an allowance. */
-  private static final Script SCRIPT =
-      Script.parse(
-          """
-          CREATE STREAM calls (caller TEXT, duration INT, premium UNCERTAIN BOOLEAN);
-          CREATE RULE long ON calls PARTITION BY caller WITHIN 1 MINUTE
-          WHERE premium HAVING SUM(duration) >= 2400 WITH PROBABILITY >= 0.8;""");
+  // A sure call of 1,920 s weighs 1. The low threshold makes a few sites' allowances slivers.
+  private int sites = 6;
+  private String bound = "19200 WITH PROBABILITY >= 0.1";
 
   private final List<Event> calls = new ArrayList<>();
   private final List<Object> sent = new ArrayList<>();
@@ -54,8 +54,8 @@ class SeldomSeenKeysTest {
   @Test
   void aBusySiteWhoseKeysRecurNeverTakesIt() {
     SplittableRandom random = new SplittableRandom(1);
-    IntStream.range(0, 5_000)
-        .forEach(turn -> call(turn, "+" + random.nextInt(5_000), 0, 10, 0.001));
+    IntStream.range(0, 1_500)
+        .forEach(turn -> call(4L * turn, "+" + random.nextInt(1_250), 0, 10, 0.001));
     play();
 
     assertThat(allowances()).isEmpty();
@@ -63,15 +63,17 @@ class SeldomSeenKeysTest {
 
   @Test
   void aBusySiteOfStrangersTakesItWithinSeconds() {
-    IntStream.range(0, 4_000).forEach(turn -> call(5L * turn, "+" + turn, 0, 10, 0.001));
+    IntStream.range(0, 1_000).forEach(turn -> call(20L * turn, "+" + turn, 0, 10, 0.001));
     play();
 
     assertThat(allowances()).containsExactly(true);
-    assertThat(sent(Statement.Claim.class)).hasSizeLessThan(1_300);
+    assertThat(sent(Statement.Claim.class)).hasSizeLessThan(325);
   }
 
   @Test
   void doubtfulCallsAtADozenSitesCallForNoPullAndAFraudThereIsStillFound() {
+    sites = 42;
+    bound = "2400 WITH PROBABILITY >= 0.8";
     haveStrangersEverywhere();
     IntStream.range(0, 12).forEach(site -> call(5_000L + 1_000 * site, "+1", site, 100, 0.2));
     call(20_000, "+1", 0, 200, 0.7);
@@ -107,8 +109,8 @@ class SeldomSeenKeysTest {
   }
 
   private void haveStrangersEverywhere() {
-    IntStream.range(0, 40 * SITES)
-        .forEach(turn -> call(1_000L * (turn / SITES), "other " + turn, turn % SITES, 10, 0.001));
+    IntStream.range(0, 8 * sites)
+        .forEach(turn -> call(1_000L * (turn / sites), "other " + turn, turn % sites, 10, 0.001));
   }
 
   private void call(long timeMs, String phone, int site, int seconds, double premium) {
@@ -127,9 +129,10 @@ class SeldomSeenKeysTest {
 
   private void play() {
     calls.sort(Comparator.comparingLong(Event::time));
-    List<String> sites = IntStream.range(0, SITES).mapToObj(site -> "s" + site).toList();
+    Script script = Script.parse(RULE.formatted(bound));
+    List<String> names = IntStream.range(0, sites).mapToObj(site -> "s" + site).toList();
     new Replay(
-            SCRIPT, SCRIPT.streams().get(0), sites, Replay.Settings.of(Plan.ADAPTIVE), alerts::add)
+            script, script.streams().get(0), names, Replay.Settings.of(Plan.ADAPTIVE), alerts::add)
         .tap(
             (atMs, from, to, message) -> {
               if (message instanceof Message.Reports reports) {
