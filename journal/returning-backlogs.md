@@ -19,7 +19,9 @@ In the simulator, twelve sites return to two workers that are five or fifteen ti
 Two reports for each beat are the least that a site gets, so it catches up however busy the shards are.
 
 On the rig, 80 of 400 sites returned after 60 s, with the credit that starts at 4,096. All were back within 4 s, and 12 of 1,800 alerts were late, by up to 0.9 s.
-That run shows little, since the rig's own sites shared four cores and lagged by 674 ms just then. The chosen design has run only in the simulator, and no cut lasted ten minutes.
+That run shows little, since the rig's own sites shared four cores and lagged by 674 ms just then. 
+With the chosen design, 40 of 200 sites returned after 90 s in a storm's first minutes. None of 2,300 alerts was late, the slowest took 1,699 ms, and no healthy site was named.
+That is one run, at a lighter load and with none before it to compare. No cut lasted ten minutes.
 
 ## What stands in the way
 - A backlog is still read in order, so on very slow coordinators its own few matches wait for all of it (`ListedBacklogWithAStandbyTest`).
