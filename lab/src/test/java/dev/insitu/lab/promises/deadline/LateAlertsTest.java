@@ -212,9 +212,6 @@ class LateAlertsTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "It is late only under its tiny limits, which no real coordinator has.",
-      withExceptions = KnownBug.class)
   void theOrdealIsOnTimeInTinyPiecesWhileFaultsBeginApart() {
     assertOnTime(new Ordeal(970_000_007_703L, true, null).run().verdict().violations());
   }
