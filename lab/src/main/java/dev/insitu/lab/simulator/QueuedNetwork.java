@@ -139,7 +139,7 @@ final class QueuedNetwork extends SimulatedNetwork {
   void send(Machine from, Machine to, Message message) {
     boolean amongCoordinators =
         from instanceof CoordinatorMachine && to instanceof CoordinatorMachine;
-    if (from.isUp()) {
+    if (from.isUp() && !isLost(from, to, message)) {
       link(from, to, amongCoordinators ? TrafficClass.of(message) : TrafficClass.DATA)
           .send(message);
     }

@@ -131,10 +131,14 @@ public sealed class SimulatedNetwork permits QueuedNetwork {
     return line.busyUntilMs > from.monotonicMs() + CONGESTED_MS;
   }
 
-  void send(Machine from, Machine to, Message message) {
-    if (lost.test(to.name, message)
+  final boolean isLost(Machine from, Machine to, Message message) {
+    return lost.test(to.name, message)
         || !lostBetween.isEmpty()
-            && lostBetween.getOrDefault(new Way(from.name, to.name), any -> false).test(message)) {
+            && lostBetween.getOrDefault(new Way(from.name, to.name), any -> false).test(message);
+  }
+
+  void send(Machine from, Machine to, Message message) {
+    if (isLost(from, to, message)) {
       return;
     }
     Connection last = from.connections.get(to);

@@ -6,6 +6,7 @@ import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Hardware;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.testing.KnownBug;
 import java.util.List;
@@ -66,6 +67,9 @@ class PendingInAStormTest {
             hardware(6),
             world -> world.hasStandby = standby);
     storm(stage, 30_000);
+    // A standby that got warm again would replay nothing, and know that none of these can be a hit.
+    stage.world.fabric.lose(
+        (to, message) -> message instanceof Message.Envelope it && it.body().hasCopyPiece());
     for (int takeover = 1; takeover <= 6; takeover++) {
       CoordinatorMachine owner = stage.active();
       owner.kill();
