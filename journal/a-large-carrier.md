@@ -59,3 +59,17 @@ No alert came after second 30, and the median batch waited 25 s.
 
 ## The third run: questions
 Does the load now fall after a location's loss in the surge? And do 24 rules hold at 350,000 events a second?
+
+## The third run (77f7990e4)
+The command was the second's, with seed 95, and [its table is in the manual](../docs/field-test.md#at-a-large-carriers-size). The answer to both questions is no.
+Gathered requests cut the surge's headers on the lines from 730 to 330 bytes per 1,000 events. But the steady part cost 2,380 in all, against 1,620, and the surge already had two late alerts before the loss. We have not traced either, and each is one run.
+
+With 24 rules (`--print 21`), 350,000 events a second overloaded the active team from the first seconds: 15 cores ran and 22 waited. The median batch waited 10 to 24 s, and alerts were over 5 s late. The sites' machines were a fifth idle, so this time the coordinators came first.
+
+## What stands in the way
+| | the measurement | what might mend it |
+| --- | --- | --- |
+| After a promotion in a surge, sites answer scans without end. | 60 s after the surge: 5,300 bytes of claims per 1,000 events, against 470 before it, and 12 cores. No standby gets a shard meanwhile. | Suspect the replay that each returning site is owed, of all sites' mentions since the first site went away. Among 1,000, one is always returning. |
+| With allowances, each pull goes to all sites. | Headers are half of all bytes. With 24 or 200 rules, pulls and limits come first in the collapse. | Call centres are near many rules at once. Let such a key be watched at the sites, so that it is asked for once and not in each beat. |
+| Batches wait for tens of seconds even at the steady rate. | The slowest 1% took 11 s and more. | Not traced. Twenty members share a machine, and some machines lost a third of their time. |
+| The standing claims of 300 million phones were never loaded. | With allowances, a roll call leaves few. | Play days of the doubtful calls only. |
