@@ -116,7 +116,7 @@ The peak repeated the second run: the last report came by 300 ms in the median b
 The lead's death at the peak made 9 alerts late, where it had been 166. But the location's loss 90 s later was partly cold. The old team had been warm again with two members after 27 s.
 When its third was ready, 47 s after its death, it was dealt its shards back, and the others dropped them. Its copy had not ended 43 s later, so those shards were loaded from the sites, and 977 alerts were late.
 
-## What stands in the way
+## What stood in the way then
 | | the measurement | what might mend it |
 | --- | --- | --- |
 | A member that returns makes a warm standby cold. | 39 s in the first run, and over 43 s in the third | Let the teammates keep a shard until the newcomer has it, and let it copy from them, within the location. |
@@ -149,3 +149,26 @@ The standby then took 64 s to be warm. Slow sites with the hot number no longer 
 
 ## The fifth run: question
 Does the lead's death at the peak still make alerts late, and what do gathered requests save? The middle location is active at the peak, as in the first three runs.
+
+## The fifth run (77f7990e4): it collapsed
+The seed was 84. Until second 650 it was like the fourth: 312 bytes per 1,000 events in the steady storm, and 522 at the peak, of which 249 were on the lines. Gathered requests cut the peak's headers there only from 87 to 77.
+The steady blocks cost 93 bytes and not 67, so the third voter was probably not spared all the time. The peak took 6.7 cores and not 4.9, on hosts that took 12% of the coordinators' time.
+
+| second | what the meters and logs show |
+| --- | --- |
+| 652 | The lead dies, and the standby is promoted in 0.2 s. |
+| 650 to 680 | The slowest tenth of commits take 0.6 to 1.25 s. The old team's copy runs at 3 to 4.5 MB a second, where it was 1.8, and its mirrors take 0.5 MB a second of entries. Blocks get into the log more slowly than pushes come. |
+| about 665 | Sites begin to refuse batches. |
+| 674 | The standby is warm, after 22 s. It was 64 s in the fourth run. |
+| 687 | A member of the active team drops out, with no long collection. The standby is promoted. |
+| 706 to 719 | The two teams take over from each other four times, and the last finds its shards cold. |
+| 742 | The active location dies, with no standby. The load has not ended when the senders give up. |
+
+## What stands in the way now
+| | the measurement | what might mend it |
+| --- | --- | --- |
+| After a voter's death at the peak, the log is too slow for the blocks and the alerts together. | 239 late alerts in the fourth run, and refused batches in the fifth | Not traced. Suspect the spared voter's catching up, the mirrors of the dead lead, and a copy that takes the same links and threads. |
+| Teams that are short of processor time take over from each other. | five promotions in 32 s | A team that was just demoted for a stall should not count as a better choice. |
+| The lines carry too much at the peak. | 249 to 257 bytes, against a target of 180. Pushes are 140. | |
+
+The fourth and fifth runs should be repeated side by side on like machines, since one of each can't tell the build from the hosts.
