@@ -53,6 +53,9 @@ A second needless gap came only now and then, after a cut of three hours on real
 A report without events says that nothing is older than its beat, dated by the site's lanes. A site that had not yet heard of any lane dated that as if the lateness were an hour. If a site was cut off within the next two minutes, that became its debt.
 Now a site without lanes goes by its streams, and one without streams, which can have no event, by the greatest lateness. `LateRecordsTest` cuts a site off at the start.
 
+We took that for the whole cause, but the gap came again, once in eight runs. When a site changes its leader, its gateway greets the owners with an empty stretch of its own, and that too said that events may be as old as its beat.
+The owner now dates a stretch without reports as the site would. In random simulated cuts with changes of leaders, over a third had such a debt before, and none of 60 has now.
+
 ## Whole events
 
 At first only the lanes' archives outlived the log. Pages of events then ended after 67 minutes, and evidence showed `null` for a column that was added later, or that no rule read in a stream of over 32. The checker had been taught to accept that.

@@ -472,7 +472,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     // After a long pause, old reports are still queued, and the log has yet to show them settled.
     // Only an owner judges their age. A new one is told by its first scan what is unsettled.
     if (dispatcher.owned() != Shards.NONE) {
-      gaps.note(stream, reports.lateMinutes(), nowMs);
+      gaps.onReports(stream, reports, nowMs);
     }
     if (!stream.isCurrent(topology.beatOf(nowMs)) || reports.statements().size() >= Reports.BULK) {
       stream.busyMs = Math.max(stream.busyMs, nowMs);

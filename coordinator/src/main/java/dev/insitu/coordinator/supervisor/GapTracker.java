@@ -17,6 +17,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.CopiedEventAges;
 import dev.insitu.rules.Lateness;
 import dev.insitu.rules.Schema;
@@ -408,8 +409,26 @@ public final class GapTracker {
     knownSinceBeat = Math.max(knownSinceBeat, alertLog.settledBeat(stream.site.name()));
   }
 
-  /** Notes the oldest event that the site's latest reports account for. */
-  public void note(SiteStream stream, int lateMinutes, long nowMs) {
+  /**
+   * Notes the oldest event that the site's latest reports account for. A stretch without any may be
+   * a gateway's own, which knows no lateness, so it is dated here as the site would have dated it.
+   */
+  public void onReports(SiteStream stream, Message.Reports reports, long nowMs) {
+    long extraMs =
+        reports.next() > reports.first() ? 0 : leastExtraMs(topology.timeOf(reports.closedBeat()));
+    int lateMinutes = extraMs > 0 ? (int) -(extraMs / MINUTE_MS) : reports.lateMinutes();
+    note(stream, lateMinutes, nowMs);
+  }
+
+  /** By how much the lateness of every rule exceeds the hour, for an event with this time. */
+  private long leastExtraMs(long timeMs) {
+    return alertLog.ruleSet().held().all().stream()
+        .mapToLong(held -> held.rule().stream().asUsualMs(timeMs) - timeMs)
+        .min()
+        .orElse(0);
+  }
+
+  private void note(SiteStream stream, int lateMinutes, long nowMs) {
     String site = stream.site.name();
     // A site that was never settled, and whose first events have expired, reports no lower bound.
     long firstMs = Math.max(alertLog.firstOpenMs(site), alertLog.begunMs(site) - Time.EVALUATED_MS);

@@ -103,6 +103,35 @@ class LateRecordsTest {
     assertThat(stage.gaps()).isEmpty();
   }
 
+  /** A gateway then greets the owners with a stretch of its own, which has no reports. */
+  @Test
+  void norDoesOneDuringWhichAnotherSiteChangesItsLeader() {
+    stage = new Stage(LATE + RULE);
+    stage.pass(MINUTE);
+    stage.cut("s1");
+    stage.pass(3_000);
+    stage.call("s0", 1, 0.9);
+    stage.call("s1", 1, 0.9);
+    stage.pass(100);
+    for (int change = 0; change < 5; change++) {
+      Machine leader = stage.world.sites.get("s0").get(0).log.leader();
+      leader.kill();
+      stage.pass(1_000);
+      leader.start();
+      stage.pass(3_100);
+    }
+    stage.pass(MINUTE);
+    stage.world.machines().forEach(Machine::pause);
+    stage.pass(80 * MINUTE);
+    stage.world.machines().forEach(Machine::resume);
+    stage.pass(5_000);
+    stage.heal("s1");
+    stage.pass(MINUTE);
+
+    assertThat(stage.alerts()).hasSize(1);
+    assertThat(stage.gaps()).isEmpty();
+  }
+
   @Test
   void eventsThatTheLogHasDroppedAreShownAndServedWhole() {
     stage = new Stage(LATE + RULE);
