@@ -47,6 +47,15 @@ class OpenSeedsTest {
     assertThat(violationsBesideLateness(12_010_950_003_310_001L, false)).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void theEarliestHitIsAlertedWhileSitesAreSlowThroughATakeover() {
+    List<Violation> found = violationsBesideLateness(10_100_001_003_310_006L, false);
+
+    assertThat(found).allMatch(it -> it.detail().matches("wide/.* was raised in place of .*"));
+    KnownBug.breaks(() -> assertThat(found).isEmpty());
+  }
+
   private static List<Violation> violationsBesideLateness(long seed, boolean apart) {
     return new Ordeal(seed, apart, null)
         .run().verdict().violations().stream().filter(it -> it.kind() != Kind.LATE).toList();
