@@ -69,7 +69,31 @@ Small copies were bound by round trips too: 64 shards, six at a time. The room n
 The second row is the ownership's gain, and the first and third are the copy's. The late alerts came at the location's death, in the two runs whose host was busiest.
 In the simulator, a standby is warm again within 3 s of the end of a pause of 1 or 15 s, and its member copies nothing (`StandbyCopyTest`).
 
+### Every kind of failure
+These ran once each on 32 cores, on ad1fdf03b and 920c57c9f, with `rig --lose 2=s7 --matches 20 --history 200 --down 20` and seeds 7331 to 7336. The faults of a run were 33 s apart. *Waited* is how long the cores waited for their host, in all.
+
+| R | faults | late | slowest, ms | pending list, ms | warm again after, s | waited, s |
+| --- | --- | --- | --- | --- | --- | --- |
+| 80 | `active-first` dies, `active-last` is paused, the location dies | **68** of 1,680 | 5,374 | **2,795** | 5.8, 6.3, 10.4 | 308 |
+| 80 | `active-first` is paused, `active-last` dies, the location dies | 0 of 1,680 | 1,408 | 160 | 6.2, 6.0, 9.7 | 2 |
+| 80 | the location dies three times, 90 s apart | 0 of 3,960 | 1,651 | 155 | 8.7, 9.8, 10.5 | 5 |
+| 150 | `log-leader` dies, `standby` is paused, the location dies | **3** of 1,720 | 2,058 | 285 | 8.7, 5.8, 11.0 | 17 |
+| 150 | `log-leader` is paused, `standby` dies, the location dies | 0 of 1,720 | 1,844 | 419 | 7.2, 5.2, 11.0 | 12 |
+| 150 | the location dies | **549** of 549 | over 26,000 | 20,027 | never | 1,248 |
+
+The first five named no healthy site, and refused no batch. In the first, the promotion took 3 s, and the work later moved twice without a fault. We did not trace that. In the fourth, the sites restated 210,000 statements, also untraced.
+The last had collapsed before its fault: the rig's own sites were 82 s behind, all were named, and matches were still without an alert when it ended.
+
+On small real clusters with one coordinator in each team, five takeovers 5 s apart in a storm made no alert late. A site's cut within a second of a takeover made 2 late, by up to 212 ms, and a site's leader that failed with the coordinator made 3 late, by up to 125 ms. Each is one run.
+
+### At the full size
+On 812f31e5d, the location's loss 90 s after the lead's made 1 alert late, where it had been 977. The cold start made none late, and cost no shard, though the standby was over 5 s behind for 12 s.
+
+But the dead lead's third took **64 s** to copy, where it had taken 27, and a whole copy took 42 s. The teammates had fetched about 78 MB, of about 83, when the lead was ready again after 42 s. About 66 MB more followed.
+So we infer that their copies were all nearly finished and none was, and that all were dropped for the preferred member's. More shards at a time have made that worse. Why they got only 1.8 MB a second is not traced: suspect the pace, which now also counts the wait for the coding.
+
 ## What stands in the way
+- **A copy that has been begun does not count as held,** so a member's return throws it away. The heartbeat would have to name those shards too.
 - **A death** takes keys out of the location, and a copy must cross the line. 3 s of its time are the wait after a promotion, the pace's start and the last commit.
 - **A site that was away during a cold takeover** still costs a whole copy when it returns. A copied shard inherits the debt, so it would need that site's snapshot and a replay by *all* sites since the takeover, which soon is more than the copy.
   The standby could take only the snapshot, and drop the replay once the owner's checkpoint has. We did not build that, since it needs a new case in the proof.
