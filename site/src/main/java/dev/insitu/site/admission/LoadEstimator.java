@@ -1,5 +1,6 @@
 package dev.insitu.site.admission;
 
+import dev.insitu.site.index.SplitIndex;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -35,6 +36,9 @@ public final class LoadEstimator {
 
   /** What a long lane takes to archive an event, and to delete it when it has expired. */
   private static final int ARCHIVE_UNITS = 3_000;
+
+  /** What a late lane takes for an overdue event, whose windows are not in its newest tables. */
+  private static final int OVERDUE_UNITS = 2_500;
 
   /**
    * An event that is claimed or pushed is tested about so many times. That is lost in the cost of
@@ -86,7 +90,8 @@ public final class LoadEstimator {
         units +=
             addUnits(cache, row, unitsByRule)
                 + keyUnits(cache.lane(), row)
-                + archiveUnits(cache.lane(), row);
+                + archiveUnits(cache.lane(), row)
+ + (cache.lane().isLate() && row.time() < state.closedMs() - SplitIndex.OVERDUE_MS ? OVERDUE_UNITS : 0);
         claimed += countsClaims && isLikelyClaimed(cache, row, state.closedMs()) ? 1 : 0;
         isPushed =
             isPushed

@@ -18,7 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * during a backlog would have live events too, and every search would go through the whole backlog.
  */
 public final class SplitIndex implements EventIndex {
-  private static final long OVERDUE_MS = 10 * 60_000;
+  public static final long OVERDUE_MS = 10 * 60_000;
 
   private final LaneIndex prompt;
   private final LaneIndex overdue;
