@@ -95,6 +95,19 @@ public record KeySnapshot(
     return withSilentSites(ownCeilings(state, rule, span, context), rule, span, context);
   }
 
+  /** Whether one site is among those. After a broadcast, a key has all sites for its parties. */
+  public static boolean mayHoldUnseen(
+      SiteId site, KeyState state, LaneRule rule, Span span, EvaluationContext context) {
+    Steps ceiling = allowanceOf(site, rule, context);
+    for (KeyState.Party party : state.parties()) {
+      if (party.site.equals(site)) {
+        ceiling = ceilingOf(party, rule, span, context);
+        break;
+      }
+    }
+    return ceiling.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE;
+  }
+
   private static Map<SiteId, Steps> withSilentSites(
       Map<SiteId, Steps> own, LaneRule rule, Span span, EvaluationContext context) {
     List<SiteId> allowing = context.allowances().allowing(rule);
@@ -109,10 +122,6 @@ public record KeySnapshot(
     return ceilings;
   }
 
-  /**
-   * Where this coordinator has yet to fetch what a site has said of the key, the site may hold
-   * anything.
-   */
   private static Map<SiteId, Steps> ownCeilings(
       KeyState state, LaneRule rule, Span span, EvaluationContext context) {
     Map<SiteId, Steps> ceilings = new LinkedHashMap<>();
@@ -120,13 +129,21 @@ public record KeySnapshot(
       ceilings.put(site, allowanceOf(site, rule, context));
     }
     for (KeyState.Party party : state.parties()) {
-      Steps ceiling = party.terms().of(rule.id()).ceiling(allowanceOf(party.site, rule, context));
-      if (party.isMissing(span.firstMs())) {
-        ceiling = ceiling.set(Time.MIN_TIME, party.knownFromMs(), WeightLevel.UNLIMITED);
-      }
-      ceilings.put(party.site, ceiling);
+      ceilings.put(party.site, ceilingOf(party, rule, span, context));
     }
     return ceilings;
+  }
+
+  /**
+   * Where this coordinator has yet to fetch what a site has said of the key, the site may hold
+   * anything.
+   */
+  private static Steps ceilingOf(
+      KeyState.Party party, LaneRule rule, Span span, EvaluationContext context) {
+    Steps ceiling = party.terms().of(rule.id()).ceiling(allowanceOf(party.site, rule, context));
+    return party.isMissing(span.firstMs())
+        ? ceiling.set(Time.MIN_TIME, party.knownFromMs(), WeightLevel.UNLIMITED)
+        : ceiling;
   }
 
   private static Steps allowanceOf(SiteId site, LaneRule rule, EvaluationContext context) {

@@ -222,11 +222,11 @@ public final class WindowFetch {
 
   /** Whether one of these sites holds, or may hold, an event of the window. */
   public boolean involves(Set<SiteId> sites) {
-    if (ceilings().keySet().stream()
-        .anyMatch(site -> sites.contains(site) && !recalled.containsKey(site))) {
+    KeyState state = lane.peek(key);
+    if (sites.stream()
+        .anyMatch(site -> !recalled.containsKey(site) && mayHoldUnseen(site, state))) {
       return true;
     }
-    KeyState state = lane.peek(key);
     if (state.isPaged()) {
       return sites.stream()
           .anyMatch(
@@ -259,7 +259,7 @@ public final class WindowFetch {
     return !lane.context().lacksReports(site, key)
         && lane.context().allowances().of(member, site) != null
         && !lane.context().allowances().watermarkOf(member, site).lags()
-        && !ceilings().containsKey(site);
+        && !mayHoldUnseen(site, lane.peek(key));
   }
 
   /**
@@ -478,6 +478,10 @@ public final class WindowFetch {
     Map<SiteId, PushedEvent> last = new LinkedHashMap<>();
     events.forEach(event -> last.put(event.site(), event));
     return last.values().stream().sorted(Comparator.comparingLong(PushedEvent::timeMs)).toList();
+  }
+
+  private boolean mayHoldUnseen(SiteId site, KeyState state) {
+    return KeySnapshot.mayHoldUnseen(site, state, member, span, lane.context());
   }
 
   private Map<SiteId, Steps> ceilings() {

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.intake;
 
-import dev.insitu.coordinator.shard.Shard;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -8,6 +7,7 @@ import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.coordinator.dispatch.ShardDispatcher;
 import dev.insitu.coordinator.dispatch.SiteStreams;
 import dev.insitu.coordinator.publish.AlertProposer;
+import dev.insitu.coordinator.shard.Shard;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.supervisor.OverloadDetector;

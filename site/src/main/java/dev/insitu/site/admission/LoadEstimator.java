@@ -1,6 +1,5 @@
 package dev.insitu.site.admission;
 
-import dev.insitu.site.index.SplitIndex;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -9,6 +8,7 @@ import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.site.WorkSlice;
+import dev.insitu.site.index.SplitIndex;
 import dev.insitu.site.lane.FloodingKeys;
 import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
@@ -91,7 +91,9 @@ public final class LoadEstimator {
             addUnits(cache, row, unitsByRule)
                 + keyUnits(cache.lane(), row)
                 + archiveUnits(cache.lane(), row)
- + (cache.lane().isLate() && row.time() < state.closedMs() - SplitIndex.OVERDUE_MS ? OVERDUE_UNITS : 0);
+                + (cache.lane().isLate() && row.time() < state.closedMs() - SplitIndex.OVERDUE_MS
+                    ? OVERDUE_UNITS
+                    : 0);
         claimed += countsClaims && isLikelyClaimed(cache, row, state.closedMs()) ? 1 : 0;
         isPushed =
             isPushed
