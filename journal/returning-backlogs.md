@@ -13,7 +13,8 @@ In the simulator, twelve sites return to two workers that are five or fifteen ti
 | One credit for all, which follows the shards' delay | 4.3 s | 5.6 s | Any credit is good for a whole report, so each site still sent one in each round trip. |
 | The same, granted twice a beat, from 4,096 credits | 1.6 s | 1.8 s | A lone site's 3,000 pushes then met the old guard, and its held matches took 7.4 s (`HeldMatchesTest`). |
 | That, without the old guard | on time | on time | Two cases of `FullQuotaTest` took up to 5.9 s, as one report takes their workers 0.7 s. |
-| **Both, from 32,768 credits** (`BacklogPace`) | on time | late | Chosen. A lone backlog of ordinary size goes as before, and the first burst takes a real core about 80 ms. |
+| Both, from 32,768 credits | on time | late | A lone site's 16,000 held matches missed their 5 s. |
+| **The same for three sites or more** (`BacklogPace`) | on time | not run | Chosen. One or two backlogs go as before, and the first burst takes a real core about 80 ms. |
 
 Two reports for each beat are the least that a site gets, so it catches up however busy the shards are.
 

@@ -17,6 +17,11 @@ final class BacklogPace {
 
   private static final long MOST_CREDITS = 1L << 30;
 
+  /**
+   * The owners withhold credit from one of so few themselves, as it fills most of the mailboxes.
+   */
+  private static final int FEW_SITES = 2;
+
   /** An alert waits for its shard up to three times. */
   private static final long WANTED_DELAY_MS = Timeouts.ALERT_DEADLINE_MS / 10;
 
@@ -48,9 +53,11 @@ final class BacklogPace {
         it -> it.deadlines.muteMs(nowMs) < Timeouts.ALERT_DEADLINE_MS;
     long sending = givenUp.stream().filter(sends).count();
     for (SiteSubscription site : givenUp) {
-      site.credit.pace(
-          Math.max(1, sends.test(site) ? credits / sending : FIRST_CREDITS / givenUp.size()),
-          roundMs);
+      long sharing = sends.test(site) ? sending : givenUp.size();
+      if (sharing > FEW_SITES) {
+        long shared = sends.test(site) ? credits : FIRST_CREDITS;
+        site.credit.pace(Math.max(1, shared / sharing), roundMs);
+      }
     }
   }
 
