@@ -142,6 +142,18 @@ class PromotionTest {
   }
 
   @Test
+  void bothEndsOfAPromotionSayWhy() {
+    List<String> told = new ArrayList<>();
+    teams.tracker("a1").onMove(told::add);
+    teams.tracker("b0").onMove(told::add);
+    stall(List.of("a1"), 1_500);
+    assertThat(told)
+        .containsExactly(
+            "This team takes over from a, whose members were {a0=22 shards, a1=silent, a2=21 shards}",
+            "This coordinator has stood still, and joins anew");
+  }
+
+  @Test
   void aPauseMovesTheWorkOnce() {
     teams.paused.add("a1");
     teams.pass(1_500);

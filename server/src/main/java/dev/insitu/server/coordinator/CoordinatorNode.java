@@ -28,9 +28,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Joins a {@link Coordinator} to the alert log, its links and its clients. */
 public final class CoordinatorNode implements Role {
+  private static final Logger LOG = LoggerFactory.getLogger(CoordinatorNode.class);
+
   private final NodeRuntime runtime;
   private final AlertLogService logService;
   private final ScratchFile scratch;
@@ -172,6 +176,7 @@ public final class CoordinatorNode implements Role {
       tracking = true;
       LivenessTracker liveness = coordinator.liveness();
       liveness.onLostMember(member -> runtime.log().doubt(member));
+      liveness.onMove(LOG::warn);
       HandBackDelay handBack = new HandBackDelay();
       Runnable poll =
           () -> {
@@ -182,8 +187,12 @@ public final class CoordinatorNode implements Role {
                         liveness, coordinator.alertLog(), runtime.nowMs(), runtime.monotonicMs()));
             liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
             workers.watch(runtime.monotonicMs());
-            boolean fit = runtime.hindrance().or(workers::hindrance).isEmpty();
-            liveness.poll(fit, runtime.monotonicMs(), runtime.nowMs());
+            Optional<String> hindrance = runtime.hindrance().or(workers::hindrance);
+            if (liveness.isFit()) {
+              hindrance.ifPresent(
+                  why -> LOG.warn("This coordinator leaves its work to others, as {}", why));
+            }
+            liveness.poll(hindrance.isEmpty(), runtime.monotonicMs(), runtime.nowMs());
           };
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
       runtime.links().repeat(NodeRuntime.POLL_MS, () -> livenessThread.execute(poll));
