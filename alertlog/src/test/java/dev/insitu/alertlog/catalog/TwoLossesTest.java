@@ -13,6 +13,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.testing.KnownBug;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -22,6 +23,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
  */
 class TwoLossesTest {
   private static final String CHANGED = text("kept", 3);
+  private static final String DELETED = "";
 
   private long nowMs = 1_000;
 
@@ -47,10 +49,38 @@ class TwoLossesTest {
     assertThat(texts).containsOnly(CHANGED);
   }
 
-  /** For either order in which the sites give their catalogs. */
+  @Test
+  void aNewRuleHoldsToo() {
+    assertThat(newRulesAfterTwoLosses(1)).containsOnly(CHANGED);
+  }
+
+  @Test
+  @Tag("slow")
+  @ExpectedToFail(
+      value = "A name that a full list of stamps lacks may have been deleted.",
+      withExceptions = KnownBug.class)
+  void soItDoesAfterThousandsOfOtherChanges() {
+    List<String> texts = newRulesAfterTwoLosses(CatalogMerge.MOST_STAMPS);
+
+    assertThat(texts).isSubsetOf(CHANGED, DELETED);
+    KnownBug.breaks(() -> assertThat(texts).containsOnly(CHANGED));
+  }
+
   private List<String> textsAfterTwoLosses(FeatureLevel level, int otherNames) {
     AlertLogStateMachine first = emptied(level);
     put(first, "kept", text("kept", 2));
+    return textsAfterTwoLosses(level, first, otherNames);
+  }
+
+  private List<String> newRulesAfterTwoLosses(int otherNames) {
+    AlertLogStateMachine first = emptied(FeatureLevel.NEWEST);
+    put(first, "older", text("older", 2));
+    return textsAfterTwoLosses(FeatureLevel.NEWEST, first, otherNames);
+  }
+
+  /** For either order in which the sites give their catalogs. */
+  private List<String> textsAfterTwoLosses(
+      FeatureLevel level, AlertLogStateMachine first, int otherNames) {
     Message.Catalog stale = first.catalog();
     put(first, "kept", CHANGED);
 
@@ -73,7 +103,7 @@ class TwoLossesTest {
     AlertLogStateMachine third = emptied(level);
     apply(third, new Command.Recover(one.catalog(), 0, ++nowMs));
     apply(third, new Command.Recover(other.catalog(), 0, ++nowMs));
-    return third.ruleSet().rule("kept").newest().orElseThrow().rule().text();
+    return third.ruleSet().rule("kept").newest().map(it -> it.rule().text()).orElse(DELETED);
   }
 
   private AlertLogStateMachine emptied(FeatureLevel level) {
