@@ -36,6 +36,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.stream.LongStream;
 
 /**
@@ -78,6 +79,9 @@ public final class AlertHandler implements StateHandler {
   /** The offset that the next command, a revision, is meant to replace, or -1 for any. */
   private long revised = -1;
 
+  /** The end of the alert that the next command, a later alert of that key, counts on. */
+  private OptionalLong followsMs = OptionalLong.empty();
+
   public AlertHandler(
       Topology topology,
       KeyValueStore store,
@@ -112,6 +116,9 @@ public final class AlertHandler implements StateHandler {
   public void register(CommandRouter router) {
     router.on(Command.Alert.class, this::add);
     router.on(CommandBody.KindCase.REVISES, (batch, body) -> revised = body.getRevises());
+    router.on(
+        CommandBody.KindCase.FOLLOWS_MS,
+        (batch, body) -> followsMs = OptionalLong.of(body.getFollowsMs()));
     router.on(Command.Counted.class, counted::add);
     router.on(Command.Trim.class, (batch, trim) -> records.trimBefore(batch, trim.firstOffset()));
   }
@@ -210,7 +217,9 @@ public final class AlertHandler implements StateHandler {
 
   private boolean addIfNew(Batch batch, Command.Alert alert) {
     AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
-    if (!isDue(alert, sent.fence(), ends)) {
+    boolean isInTurn = followsMs.isEmpty() || ends.contains(followsMs.getAsLong());
+    followsMs = OptionalLong.empty();
+    if (!isInTurn || !isDue(alert, sent.fence(), ends)) {
       return false;
     }
     if (records.written() % ALERTS_PER_SWEEP == 0) {

@@ -96,7 +96,11 @@ public final class AlertProposer implements Proposer {
   }
 
   private record Proposal(
-      Flow flow, Command command, int bytes, Ticket ticket, Outbox.Shown shown, long readPosition) {
+      Flow flow, Command command, int bytes, Ticket ticket, Outbox.Shown shown, Premises premises) {
+    long readPosition() {
+      return premises.readPosition();
+    }
+
     boolean isAlert() {
       return command instanceof Command.Alert alert && !alert.revision();
     }
@@ -177,21 +181,18 @@ public final class AlertProposer implements Proposer {
         command instanceof Command.Pending pending
             ? pending.windows().stream().map(PendingWindow::key).toList()
             : List.of();
-    return propose(command, Outbox.Shown.of(keys), UNFENCED);
+    return propose(command, () -> Outbox.Shown.of(keys), new Premises(UNFENCED, Premises.ALONE));
   }
 
   @Override
-  public Ticket propose(Command command, Supplier<Outbox.Shown> shown, long readPosition) {
-    return propose(command, shown.get(), readPosition);
-  }
-
-  public Ticket propose(Command command, Outbox.Shown shown, long readPosition) {
+  public Ticket propose(Command command, Supplier<Outbox.Shown> shown, Premises premises) {
+    Outbox.Shown events = shown.get();
     int bytes = CommandCodec.encode(List.of(command)).length;
     Object name = flowOf(command);
     Ticket ticket = new Ticket();
     synchronized (this) {
       Flow flow = flows.computeIfAbsent(name, unused -> new Flow());
-      flow.queued.add(new Proposal(flow, command, bytes, ticket, shown, readPosition));
+      flow.queued.add(new Proposal(flow, command, bytes, ticket, events, premises));
       flow.queuedBytes += bytes;
     }
     return ticket;
@@ -255,6 +256,10 @@ public final class AlertProposer implements Proposer {
         commands.add(
             new Command.Envelope(
                 CommandBody.newBuilder().setRevises(proposal.readPosition()).build()));
+      } else if (proposal.premises().followsMs() != Premises.ALONE) {
+        commands.add(
+            new Command.Envelope(
+                CommandBody.newBuilder().setFollowsMs(proposal.premises().followsMs()).build()));
       }
       commands.add(proposal.command());
     }

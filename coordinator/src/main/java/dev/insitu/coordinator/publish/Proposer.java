@@ -8,11 +8,8 @@ public interface Proposer {
   /** Queues a command, even if its flow is full. */
   AlertProposer.Ticket propose(Command command);
 
-  /**
-   * The same for one that tells of some keys' events, as the log had them up to a position. That of
-   * a revision is the offset of the record that it replaces.
-   */
-  AlertProposer.Ticket propose(Command command, Supplier<Outbox.Shown> shown, long readPosition);
+  /** The same for one that tells of some keys' events. */
+  AlertProposer.Ticket propose(Command command, Supplier<Outbox.Shown> shown, Premises premises);
 
   /** Whether evaluators should put off this rule's alerts. That is what bounds the queues. */
   boolean isFull(String rule);

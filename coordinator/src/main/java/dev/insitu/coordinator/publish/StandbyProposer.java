@@ -81,9 +81,9 @@ public final class StandbyProposer implements Proposer {
 
   @Override
   public AlertProposer.Ticket propose(
-      Command command, Supplier<Outbox.Shown> shown, long readPosition) {
+      Command command, Supplier<Outbox.Shown> shown, Premises premises) {
     AlertProposer.Ticket lost = takeIfStandingBy();
-    return lost != null ? lost : real.propose(command, shown, readPosition);
+    return lost != null ? lost : real.propose(command, shown, premises);
   }
 
   @Override

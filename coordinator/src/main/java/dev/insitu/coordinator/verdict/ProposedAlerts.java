@@ -5,6 +5,7 @@ import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.lane.Obligation;
 import dev.insitu.coordinator.lane.OpenKey;
 import dev.insitu.coordinator.publish.AlertProposer;
+import dev.insitu.coordinator.publish.Premises;
 import dev.insitu.coordinator.work.Blocker;
 import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.coordinator.work.ShardOutput;
@@ -24,7 +25,7 @@ final class ProposedAlerts {
       Rule rule,
       AlertProposer.Ticket ticket,
       OpenKey key,
-      long readPosition) {}
+      Premises premises) {}
 
   private final LaneState state;
   private final ShardEnvironment environment;
@@ -66,14 +67,45 @@ final class ProposedAlerts {
   }
 
   void propose(OpenKey key, Rule rule, Decision.Raised raised, long readPosition) {
+    propose(key, rule, raised, new Premises(readPosition, forerunnerMs(key, rule, raised.alert())));
+  }
+
+  /**
+   * The end of the proposed alert that stands for hits which this one would stand for too. If the
+   * log refuses that, one of those hits may be due in place of this one.
+   */
+  private static long forerunnerMs(OpenKey key, Rule rule, Command.Alert alert) {
+    long lastMs = Premises.ALONE;
+    for (OpenKey.Proposed other : key.proposed) {
+      if (other.rule().equals(alert.rule())
+          && other.endMs() < alert.endMs()
+          && other.endMs() + rule.quietMs() - 1 > alert.endMs() - rule.quietMs()) {
+        lastMs = Math.max(lastMs, other.endMs());
+      }
+    }
+    return lastMs;
+  }
+
+  /** Whether its forerunner, if it has one, is in the log or on its way there. */
+  private boolean mayFollow(Proposal lost) {
+    Command.Alert alert = lost.raised().alert();
+    long endMs = lost.premises().followsMs();
+    return endMs == Premises.ALONE
+        || isLogged(alert.rule(), alert.key(), endMs)
+        || lost.key().proposed.stream()
+            .anyMatch(
+                it -> it.rule().equals(alert.rule()) && it.endMs() == endMs && !it.ticket().isDone());
+  }
+
+  private void propose(OpenKey key, Rule rule, Decision.Raised raised, Premises premises) {
     Command.Alert alert = raised.alert();
     state.beforeShowing(alert.key(), new Span(alert.endMs(), alert.endMs()).events(rule.reachMs()));
     raised.counted().forEach(environment.proposer()::propose);
-    AlertProposer.Ticket ticket = environment.propose(alert, rule, readPosition);
+    AlertProposer.Ticket ticket = environment.propose(alert, rule, premises);
     key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
     proposals
         .computeIfAbsent(alert.rule(), unused -> new ArrayDeque<>())
-        .add(new Proposal(raised, rule, ticket, key, readPosition));
+        .add(new Proposal(raised, rule, ticket, key, premises));
   }
 
   /**
@@ -94,9 +126,10 @@ final class ProposedAlerts {
           && alert.unheard().equals(state.context().unheardNames())
           && environment
               .alertLog()
-              .isDue(alert.withSeats(environment.sites().seats()), done.readPosition())
+              .isDue(alert.withSeats(environment.sites().seats()), done.premises().readPosition())
+          && mayFollow(done)
           && state.openKey(alert.key()) == done.key()) {
-        propose(done.key(), done.rule(), done.raised(), done.readPosition());
+        propose(done.key(), done.rule(), done.raised(), done.premises());
       } else {
         state.open().wake(done.key());
       }

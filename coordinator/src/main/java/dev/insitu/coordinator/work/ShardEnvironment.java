@@ -5,6 +5,7 @@ import dev.insitu.alertlog.records.Evidence;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeySnapshot;
 import dev.insitu.coordinator.publish.AlertProposer;
+import dev.insitu.coordinator.publish.Premises;
 import dev.insitu.coordinator.publish.Proposer;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
@@ -48,9 +49,14 @@ public record ShardEnvironment(
    * Proposes an alert or a revision. It names the removed sites that may have had events in its
    * window, and the log refuses it if a site has been added that this owner does not know.
    */
-  public AlertProposer.Ticket propose(Command.Alert alert, Rule rule, long readPosition) {
+  public AlertProposer.Ticket propose(Command.Alert alert, Rule rule, Premises premises) {
     return propose(
-        alert, rule, List.of(), alert.unheard().isEmpty() ? AlertProposer.UNFENCED : readPosition);
+        alert,
+        rule,
+        List.of(),
+        new Premises(
+            alert.unheard().isEmpty() ? AlertProposer.UNFENCED : premises.readPosition(),
+            checksPremises() ? premises.followsMs() : Premises.ALONE));
   }
 
   /**
@@ -59,12 +65,16 @@ public record ShardEnvironment(
    */
   public AlertProposer.Ticket revise(
       long offset, Command.Alert revision, Rule rule, List<SiteId> counted) {
-    boolean isChecked = alertLog.catalog().level().allows(FeatureLevel.V15);
-    return propose(revision, rule, counted, isChecked ? offset : AlertProposer.UNFENCED);
+    long replaced = checksPremises() ? offset : AlertProposer.UNFENCED;
+    return propose(revision, rule, counted, new Premises(replaced, Premises.ALONE));
+  }
+
+  private boolean checksPremises() {
+    return alertLog.catalog().level().allows(FeatureLevel.V15);
   }
 
   private AlertProposer.Ticket propose(
-      Command.Alert alert, Rule rule, List<SiteId> counted, long readPosition) {
+      Command.Alert alert, Rule rule, List<SiteId> counted, Premises premises) {
     List<String> unheard = new ArrayList<>(alert.unheard());
     AlertSummary summary = alert.summary();
     unheard.addAll(
@@ -74,7 +84,7 @@ public record ShardEnvironment(
     return proposer.propose(
         Evidence.trimmed(alert, rule).withUnheard(unheard).withSeats(sites.seats()),
         () -> proposer.outbox().shownBy(alert, rule),
-        readPosition);
+        premises);
   }
 
   /**

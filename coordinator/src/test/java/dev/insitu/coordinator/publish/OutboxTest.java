@@ -101,7 +101,7 @@ class OutboxTest {
     add("+1");
     proposer.flush();
     Command.Alert alert = alert("each", "+1", 5);
-    proposer.propose(alert, outbox.shownBy(alert, RULE), AlertProposer.UNFENCED);
+    propose(alert, AlertProposer.UNFENCED);
     proposer.flush();
 
     assertThat(last().commands()).containsExactly(sent("+1"), alert);
@@ -118,7 +118,7 @@ class OutboxTest {
     assertThat(outbox.isBehind()).isTrue();
 
     Command.Alert alert = alert("each", "+99999", 5);
-    proposer.propose(alert, outbox.shownBy(alert, RULE), AlertProposer.UNFENCED);
+    propose(alert, AlertProposer.UNFENCED);
     proposer.flush();
     assertThat(last().commands()).containsExactly(sent("+99999"), alert);
 
@@ -147,7 +147,7 @@ class OutboxTest {
     Block flood = SentLogTest.block("s0", "+1", LongStream.range(0, 10_000).toArray());
     outbox.add(new Outbox.Part(Shards.of("+1"), "+1", KEYING, new SiteId(0, "s0"), flood, 3));
     Command.Alert alert = alert("each", "+1", 9_999);
-    proposer.propose(alert, outbox.shownBy(alert, RULE), AlertProposer.UNFENCED);
+    propose(alert, AlertProposer.UNFENCED);
     proposer.poll();
     assertThat(appends.get(0).commands()).endsWith(alert);
     assertThat(appends.get(0).entry().length).isLessThan(8 << 10);
@@ -163,9 +163,14 @@ class OutboxTest {
   void anEventOfAnotherKeyGoesWithTheAlertThatLeavesItsSiteOut() {
     outbox.add(new Outbox.Part(Shards.of("+2"), "+2", KEYING, new SiteId(0, "s0"), sent("+1"), 3));
     Command.Alert passing = alert("each", "+1", 5, "s0");
-    proposer.propose(passing, outbox.shownBy(passing, RULE), 7);
+    propose(passing, 7);
     proposer.poll();
     assertThat(last().commands()).containsExactly(sent("+1"), new Command.Fence(7), passing);
+  }
+
+  private void propose(Command.Alert alert, long readPosition) {
+    proposer.propose(
+        alert, () -> outbox.shownBy(alert, RULE), new Premises(readPosition, Premises.ALONE));
   }
 
   private void add(String key) {

@@ -47,13 +47,10 @@ class OpenSeedsTest {
     assertThat(violationsBesideLateness(12_010_950_003_310_001L, false)).isEmpty();
   }
 
+  /** It is mended. The log refused an alert, and took the next, which had counted on that one. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void theEarliestHitIsAlertedWhileSitesAreSlowThroughATakeover() {
-    List<Violation> found = violationsBesideLateness(10_100_001_003_310_006L, false);
-
-    assertThat(found).allMatch(it -> it.detail().matches("wide/.* was raised in place of .*"));
-    KnownBug.breaks(() -> assertThat(found).isEmpty());
+    assertThat(violationsBesideLateness(10_100_001_003_310_006L, false)).isEmpty();
   }
 
   private static List<Violation> violationsBesideLateness(long seed, boolean apart) {
