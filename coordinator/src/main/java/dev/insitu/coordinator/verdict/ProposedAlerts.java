@@ -94,7 +94,8 @@ final class ProposedAlerts {
         || isLogged(alert.rule(), alert.key(), endMs)
         || lost.key().proposed.stream()
             .anyMatch(
-                it -> it.rule().equals(alert.rule()) && it.endMs() == endMs && !it.ticket().isDone());
+                it ->
+                    it.rule().equals(alert.rule()) && it.endMs() == endMs && !it.ticket().isDone());
   }
 
   private void propose(OpenKey key, Rule rule, Decision.Raised raised, Premises premises) {
