@@ -172,3 +172,7 @@ The steady blocks cost 93 bytes and not 67, so the third voter was probably not 
 | The lines carry too much at the peak. | 249 to 257 bytes, against a target of 180. Pushes are 140. | |
 
 The fourth and fifth runs should be repeated side by side on like machines, since one of each can't tell the build from the hosts.
+
+## The sixth run: question
+Does the collapse repeat, and what does the log wait for after the lead's death? A second build beside it would double the cost and still not say why, so this run repeats the fifth with more meters instead.
+Each coordinator has a profiler from its start, and its metrics, its connections and the round trips to the others are read every second.
