@@ -164,7 +164,7 @@ The steady blocks cost 93 bytes and not 67, so the third voter was probably not 
 | 706 to 719 | The two teams take over from each other four times, and the last finds its shards cold. |
 | 742 | The active location dies, with no standby. The load has not ended when the senders give up. |
 
-## What stands in the way now
+## What stood in the way after it
 | | the measurement | what might mend it |
 | --- | --- | --- |
 | After a voter's death at the peak, the log is too slow for the blocks and the alerts together. | 239 late alerts in the fourth run, and refused batches in the fifth | Not traced. Suspect the spared voter's catching up, the mirrors of the dead lead, and a copy that takes the same links and threads. |
@@ -176,3 +176,17 @@ The fourth and fifth runs should be repeated side by side on like machines, sinc
 ## The sixth run: question
 Does the collapse repeat, and what does the log wait for after the lead's death? A second build beside it would double the cost and still not say why, so this run repeats the fifth with more meters instead.
 Each coordinator has a profiler from its start, and its metrics, its connections and the round trips to the others are read every second.
+
+## The sixth run (e09a2ea1f): no collapse, and three causes
+The seed was 85. The first lead's host took 40% of its time. The standby fell behind in the cold start, in which sites needed up to 16 s to acknowledge a batch, and 236 alerts were late then.
+From second 60 to the first kill, none of 22,000 alerts was late. The steady storm cost 265 bytes per 1,000 events (146 on the lines), and its peak 495 (233).
+
+| second | what the meters show | late alerts |
+| --- | --- | --- |
+| 652 | The lead dies, and commits take 240 ms for three seconds. | 10, by up to 0.2 s |
+| 742 | The active location dies. The log's new leader is the first lead, with a JVM that is 70 s old, on its starved host. Commits take 2.6 s, and then 1.4 s, for 10 s in all. The round trips between the machines stay as they were. | 9 |
+| 742 to 802 | The next standby gets none of the 64 shards. | |
+| 760 | A slow site is unheard for 0.7 s. Since another site is away, all 64 shards of the warm team begin to load, for over 40 s. | 1,189, by up to 20 s |
+
+The load had not ended with the run, so the checker counts three matches of its last seconds as missed. None was false or repeated. The run took 138 core-hours.
+We first blamed the spared voter alone for the slow commits, but it was needed for a majority after both deaths.

@@ -56,7 +56,9 @@ public record Intake(
           timeMs < oldestMs
               ? " is too old: over " + Lateness.words(lateMs - lateMs % 60_000) + " before now, "
               : " is in the future: over a minute after now, ";
-      return "time " + sentMs + fault + senderNowMs + " in epoch milliseconds";
+      boolean mayBeSeconds = sentMs > senderNowMs / 2000 && sentMs < senderNowMs / 500;
+      String hint = mayBeSeconds ? "; if it is in seconds, give the time unit 's'" : "";
+      return "time " + sentMs + fault + senderNowMs + " in epoch milliseconds" + hint;
     }
   }
 

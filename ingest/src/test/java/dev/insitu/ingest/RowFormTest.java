@@ -64,6 +64,17 @@ class RowFormTest {
   }
 
   @Test
+  void onlyATimeThatMayBeInSecondsIsRefusedWithAWordOnThem() {
+    byte[] seconds = "{\"time\":1792891800,\"seconds\":1}".getBytes(UTF_8);
+    byte[] old = "{\"time\":1692891800000,\"seconds\":1}".getBytes(UTF_8);
+
+    assertThatThrownBy(() -> BatchFormat.NDJSON.decode(seconds, PLAIN))
+        .hasMessageContainingAll("too old", "if it is in seconds");
+    assertThatThrownBy(() -> BatchFormat.NDJSON.decode(old, PLAIN))
+        .hasMessageEndingWith("in epoch milliseconds");
+  }
+
+  @Test
   void aLocalTimeNeedsItsZone() {
     byte[] csv = "time,seconds\n2026-10-25 01:30:00,1\n".getBytes(UTF_8);
 
