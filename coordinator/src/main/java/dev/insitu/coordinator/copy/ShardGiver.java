@@ -127,7 +127,7 @@ public final class ShardGiver {
     CopyMark.Builder mark = CopyMark.newBuilder().setBeat(own.topology().beatOf(nowMs));
     for (SiteStream stream : own.streams().all()) {
       mark.addCursors(stream.cursor).addClosedBeats(stream.closedBeat - mark.getBeat());
-      if (Shards.contains(stream.unfinished(), shard)) {
+      if (Shards.contains(stream.unfinished(), shard) || stream.lacksInheritedReports()) {
         mark.addUnfinished(own.recovery().scansOf(stream, shard));
       }
     }

@@ -178,6 +178,11 @@ public final class SiteStream {
     return heard && closedBeat < overdueBeat;
   }
 
+  /** Whether some reports have yet to come that the team which was active before may have read. */
+  public boolean lacksInheritedReports() {
+    return Math.min(closedBeat, recent.sinceBeat()) < inheritedUntilBeat;
+  }
+
   public boolean isCurrent(long nowBeat) {
     return closedBeat >= nowBeat - 2;
   }
@@ -198,6 +203,7 @@ public final class SiteStream {
         reconnectedMs,
         busyMs,
         previews.beginBy(cursor) ? previews : Previews.NONE,
-        isSlow());
+        isSlow(),
+        !heard && lacksInheritedReports());
   }
 }

@@ -279,14 +279,14 @@ public record EvaluationContext(
     return unheard.isEmpty() || !unheard.contains(site);
   }
 
-  /** Whether the site has yet to restate what the key's shard has missed of its reports. */
+  /** Whether the key's shard lacks reports of the site that some owner may have read. */
   public boolean lacksReports(SiteId site, String key) {
     return lacksReports(site, Shards.of(key));
   }
 
   public boolean lacksReports(SiteId site, int shard) {
     SitePosition position = positionOf(site);
-    return Shards.contains(position.recovering() | position.loading(), shard);
+    return position.unfed() || position.owesScan(shard);
   }
 
   public boolean hasWatermark() {

@@ -13,6 +13,8 @@ import dev.insitu.protocol.cluster.Shards;
  * @param busyMs when it last sent something in bulk
  * @param previews of the reports that come next
  * @param slow whether a beat has yet to come that was overdue by the site's own word
+ * @param unfed whether it is unheard, and the log may have events of reports that only an earlier
+ *     owner has read
  */
 public record SitePosition(
     boolean heard,
@@ -23,7 +25,8 @@ public record SitePosition(
     long reconnectedMs,
     long busyMs,
     Previews previews,
-    boolean slow) {
+    boolean slow,
+    boolean unfed) {
   /** Without previews. */
   public SitePosition(
       boolean heard,
@@ -42,7 +45,13 @@ public record SitePosition(
         reconnectedMs,
         busyMs,
         Previews.NONE,
+        false,
         false);
+  }
+
+  /** Whether it has yet to restate something that the shard has missed. */
+  public boolean owesScan(int shard) {
+    return Shards.contains(recovering | loading, shard);
   }
 
   /** The last beat that counts as closed for the keys that no preview mentions. */

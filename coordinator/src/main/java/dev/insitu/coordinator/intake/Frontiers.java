@@ -252,11 +252,6 @@ public final class Frontiers {
         dispatcher.onReturned(stream.site, stream.leftBeat, owner, nowMs);
       }
       setHeard(stream, heard, nowMs);
-      if (owner && !heard && stream.closedBeat < stream.inheritedUntilBeat) {
-        // The log may have events of it that the last owner read, and the feed never brought.
-        stream.inheritedUntilBeat = Long.MIN_VALUE;
-        recovery.reload(stream, nowMs);
-      }
       // The site may have left long before this coordinator started.
       long loggedBeat = heard ? Message.Subscribe.NEVER : alertLog.heardBeat(site);
       if (loggedBeat != Message.Subscribe.NEVER && loggedBeat < topology.beatOf(stream.changedMs)) {

@@ -126,6 +126,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
         stream.inheritedUntilBeat = topology.beatOf(nowMs + Timeouts.SESSION_TIMEOUT_MS);
       }
     }
+    dispatcher.onChanged();
   }
 
   public void setSieve(Sieve sieve) {

@@ -24,7 +24,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands in for the replay of a site that is absent. What it has sent since the checkpoint names
+ * Stands in for the replay of an absent site, or for an unfed one's reports. What it has sent since the checkpoint names
  * the keys that the last owner may not have got to.
  */
 public final class AbsentKeyScan {
@@ -60,11 +60,14 @@ public final class AbsentKeyScan {
 
   /** Spares a standby the windows that were decided before it lost touch with the site. */
   public void follow(Command.Checkpoint logged, SiteId site, SitePosition position) {
-    if (!Shards.contains(position.recovering() | position.loading(), shard)) {
-      // The owner dates its blocks by its own clock, which may be a beat behind the site's.
-      long fedBeat = position.closedBeat() - 1;
-      followedBeats.put(site.name(), Math.min(fedBeat, beatOf(logged, site.name())));
+    if (!position.owesScan(shard)) {
+      followedBeats.put(site.name(), Math.min(fedBeat(position), beatOf(logged, site.name())));
     }
+  }
+
+  /** The owner dates its blocks by its own clock, which may be a beat behind the site's. */
+  private static long fedBeat(SitePosition position) {
+    return position.closedBeat() - 1;
   }
 
   private static long beatOf(Command.Checkpoint checkpoint, String site) {
@@ -89,8 +92,13 @@ public final class AbsentKeyScan {
   private void addSteps(SiteId site) {
     for (LaneState lane : lanes) {
       if (lane.lane().covers(site.name())) {
+        SitePosition position = lane.context().positionOf(site);
+        long fedBeat =
+            position.unfed() && !Shards.contains(position.loading(), shard)
+                ? fedBeat(position)
+                : Long.MAX_VALUE;
         log.periodsFrom(lane.context().horizonMs() - lane.lane().withinMs())
-            .forEach(period -> steps.add(() -> list(lane, new SentLog.Shelf(period, site.name()))));
+            .forEach(period -> steps.add(() -> list(lane, new SentLog.Shelf(period, site.name()), fedBeat)));
       }
     }
   }
@@ -131,11 +139,12 @@ public final class AbsentKeyScan {
     return true;
   }
 
-  private void list(LaneState lane, SentLog.Shelf shelf) {
+  private void list(LaneState lane, SentLog.Shelf shelf, long fedBeat) {
     // While the site's events were missing, keys that others spoke of were weighed without them.
     long earlierBeats =
         fetched.contains(shelf.site()) ? lane.lane().withinMs() / lane.context().beatMs() + 1 : 0;
-    long sinceBeat = followedBeats.getOrDefault(shelf.site(), beatOf(start, shelf.site()));
+    long sinceBeat =
+        Math.min(followedBeats.getOrDefault(shelf.site(), beatOf(start, shelf.site())), fedBeat);
     SentIndex.Chunk chunk = log.index.chunkOf(shelf, lane.unheardEvents().keying);
     chunk.placesOf(shard, 0, chunk.readTags(shard, 0, tag -> {}), tag -> true).stream()
         .filter(place -> place.beat + earlierBeats >= sinceBeat)

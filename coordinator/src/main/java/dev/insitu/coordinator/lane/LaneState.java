@@ -70,6 +70,9 @@ public final class LaneState {
   /** Whether some unheard site may have said things that never came here. */
   private boolean lacksAnUnheardSite;
 
+  /** Whether one of those will restate its keys. Reports that come late open theirs anyway. */
+  private boolean awaitsAnUnheardSitesScan;
+
   /** Whether {@link #mayLackSentEvents} holds for any rule. Null until that is asked. */
   private @Nullable Boolean anyMayLackSentEvents;
 
@@ -109,7 +112,7 @@ public final class LaneState {
     this.unheardEvents = unheardEvents;
     this.coverage = coverage;
     this.open = new OpenKeys(this, store);
-    this.lacksAnUnheardSite = lacksAnUnheardSite();
+    noteLackedSites();
     this.leftovers = new LeftoverEvictor(this, store);
     this.floods = earlier != null ? earlier.floods : new DecidedFloods();
     if (earlier != null) {
@@ -166,7 +169,7 @@ public final class LaneState {
     boolean hearsSame = context.unheard().equals(later.unheard());
     context = later;
     screen = isSame ? screen : new ClaimScreen(later, roster);
-    lacksAnUnheardSite = lacksAnUnheardSite();
+    noteLackedSites();
     if (!isSame || !hearsSame || lacked != lacksAnUnheardSite) {
       anyMayLackSentEvents = null;
     }
@@ -644,7 +647,7 @@ public final class LaneState {
     Span span = ends.events(lane().withinMs());
 
     KeyWeigher.noteSharedClaims(state, lane(), span.firstMs());
-    if (lacksAnUnheardSite) {
+    if (awaitsAnUnheardSitesScan) {
       coverage.deferred().addKey(state.key, ends);
     }
     boolean mayBeMarked = anyMayLackSentEvents() && unheardEvents.knowsOf(state.key, span, context);
@@ -685,9 +688,13 @@ public final class LaneState {
     return lacksAnUnheardSite || context.isUncheckedWhereUnheard(rule);
   }
 
-  private boolean lacksAnUnheardSite() {
-    return context.unheard().stream()
-        .anyMatch(site -> context.lacksReports(site, recorder.shard()));
+  private void noteLackedSites() {
+    int shard = recorder.shard();
+    lacksAnUnheardSite =
+        context.unheard().stream().anyMatch(site -> context.lacksReports(site, shard));
+    awaitsAnUnheardSitesScan =
+        lacksAnUnheardSite
+            && context.unheard().stream().anyMatch(it -> context.positionOf(it).owesScan(shard));
   }
 
   /** The key's first undecided end, or {@link Time#MAX_TIME}. */

@@ -201,7 +201,7 @@ final class ShardProcessor {
     Set<String> unheardBefore = unheard;
     positions = batch.sites().positions();
     boolean begins = nowMs == Time.MAX_TIME;
-    List<SiteId> absentBefore = progress.absent();
+    List<SiteId> lackedBefore = progress.lacked();
     boolean returned = progress.update(batch.sites());
     if (returned) {
       coverage.forgetPartialLookups();
@@ -213,9 +213,9 @@ final class ShardProcessor {
       onReplayAsked(begins);
     }
     if (!unheardBefore.containsAll(unheard)
-        || !absentBefore.containsAll(progress.absent())
-        || !progress.hasAbsentSite()) {
-      absentScan.restart(progress.absent());
+        || !lackedBefore.containsAll(progress.lacked())
+        || progress.lacked().isEmpty()) {
+      absentScan.restart(progress.lacked());
     }
     coverage.setRationed(batch.sites().rationsLookups());
     coverage.deferred().setHasNearKeys(!Shards.contains(batch.sites().lackingNearKeys(), id));

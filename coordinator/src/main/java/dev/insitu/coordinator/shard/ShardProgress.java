@@ -60,6 +60,7 @@ final class ShardProgress {
   private final Set<SiteId> bystanders = new HashSet<>();
 
   private List<SiteId> absent = List.of();
+  private List<SiteId> lacked = List.of();
   private boolean hasAskedForReplay;
   private boolean owesReplay;
 
@@ -111,6 +112,14 @@ final class ShardProgress {
     absent =
         sites.unheard().stream()
             .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
+            .toList();
+    lacked =
+        sites.unheard().stream()
+            .filter(
+                site -> {
+                  SitePosition position = sites.positions().get(site.seat());
+                  return position.unfed() || Shards.contains(position.loading(), shard);
+                })
             .toList();
     absent.forEach(paidByFirstReplay::remove);
     boolean isSame = absent.equals(before);
@@ -199,6 +208,11 @@ final class ShardProgress {
 
   List<SiteId> absent() {
     return absent;
+  }
+
+  /** Those, and the unfed sites. The log may have events of them that this shard has not. */
+  List<SiteId> lacked() {
+    return lacked;
   }
 
   /** Notes that windows are to be evaluated which a replay from this beat would reopen. */

@@ -223,8 +223,9 @@ class StandbyFeedTest {
   }
 
   /** The other sites' reports are lost meanwhile, so the last owner gives no verdict on it. */
-  @Test
-  void aMatchThatWasLoggedButNeverFedIsPendingWhileItsSiteIsCutOff() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMatchThatWasLoggedButNeverFedIsPendingWhileItsSiteIsCutOff(boolean isPromotedTwice) {
     stage.world.fabric.lose(
         (to, message) ->
             message instanceof Message.Fed
@@ -235,9 +236,17 @@ class StandbyFeedTest {
     stage.pass(1_300);
     assertThat(loggedEvents()).isNotEmpty();
     stage.cut("s0");
-    activeTeam().forEach(Machine::kill);
+    List<CoordinatorMachine> first = activeTeam();
+    first.forEach(Machine::kill);
     loseNothing();
     stage.pass(5_000);
+    if (isPromotedTwice) {
+      first.forEach(Machine::start);
+      stage.pass(20_000);
+      assertThat(isWarm()).isTrue();
+      activeTeam().forEach(Machine::kill);
+      stage.pass(5_000);
+    }
     assertThat(stage.alerts()).isEmpty();
     assertThat(pendingKeys()).containsExactly("+1");
 
@@ -245,6 +254,28 @@ class StandbyFeedTest {
     stage.pass(5_000);
     assertThat(stage.alerts()).hasSize(1);
     assertThat(pendingKeys()).isEmpty();
+    assertThat(sent).noneMatch(it -> it.message() instanceof Message.Scan);
+  }
+
+  /** Among many sites, some are always late at a promotion, and one is always returning. */
+  @Test
+  void sitesThatAreCutOffAtAPromotionCostNoScanAndNoCopyWhenTheyReturn() {
+    makeCalls(3_000);
+    stage.cut("s0");
+    stage.cut("s1");
+    activeTeam().forEach(Machine::kill);
+    makeCalls(20_000);
+    assertThat(isWarm()).isTrue();
+    assertThat(sent).anyMatch(isCopy());
+    sent.removeIf(isCopy());
+
+    stage.heal("s1");
+    for (int step = 0; step < 40; step++) {
+      makeCalls(250);
+      assertThat(isWarm()).isTrue();
+    }
+
+    assertThat(sent).noneMatch(isCopy()).noneMatch(it -> it.message() instanceof Message.Scan);
   }
 
   /** The promoted team may lack the site's last reports, but none from before a checkpoint. */
