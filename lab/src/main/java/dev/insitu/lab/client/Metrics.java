@@ -117,6 +117,10 @@ public record Metrics(List<String> lines) {
     return sum("insitu_site_refused_batches_total");
   }
 
+  public Map<String, Long> refusedBatchesByReason() {
+    return byLabel("insitu_site_refused_batches_total");
+  }
+
   public long longestTaskMs() {
     return Math.round(1000 * exactSum("insitu_longest_task_seconds"));
   }

@@ -18,6 +18,7 @@ import java.util.Map;
 /** Plays one site's calls, keeps the receipts, and at the end reads some of the batches back. */
 final class Feeder implements Crew.Job {
   private static final int ONE_READ_BACK_IN = 200;
+  private static final long SLOW_BATCH_MS = 1_000;
 
   private final Host host;
   private final Programme programme;
@@ -66,6 +67,9 @@ final class Feeder implements Crew.Job {
         tally -> {
           tally.add(Tally.Sum.EVENTS, receipt.count());
           tally.acknowledgementsMs().merge(ack.atMs() - ack.dueMs(), 1L, Long::sum);
+          if (ack.atMs() - ack.dueMs() > SLOW_BATCH_MS) {
+            tally.times().slowBatches().merge("s" + site, 1L, Long::sum);
+          }
         });
   }
 

@@ -47,6 +47,14 @@ record TimeMeter(ToLongBiFunction<String, Long> rise) {
                 times.lastReports().merge(member, more, Long::sum);
               }
             });
+    String site = node.site();
+    if (site != null) {
+      metrics
+          .refusedBatchesByReason()
+          .forEach(
+              (reason, total) ->
+                  Times.count(times.refusals(), site, reason, rise.applyAsLong(pid + " refused " + reason, total)));
+    }
     readThreads(pid, roleOf(node, metrics), times);
   }
 

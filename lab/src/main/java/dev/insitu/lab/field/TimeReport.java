@@ -20,6 +20,8 @@ record TimeReport(Fleet fleet, Times times, long spanMs) {
       line(text, phase, waits(times.phases().getOrDefault(phase, new TreeMap<>())));
     }
     line(text, "most often last", lastMembers());
+    line(text, "slow batches", slowBatches());
+    line(text, "refused batches", refusals());
     line(text, "sites' machines", shares(Set.copyOf(fleet.hosts(fleet.members()))));
     line(text, "the coordinators'", shares(Set.copyOf(fleet.hosts(fleet.coordinators()))));
     times.threads().forEach((role, ranUs) -> line(text, "cores of " + role, cores(role, ranUs)));
@@ -68,6 +70,44 @@ record TimeReport(Fleet fleet, Times times, long spanMs) {
                         100 * last.getValue() / beats,
                         shares(Set.of(fleet.hostOf(last.getKey())))))
         .collect(joining("\n" + " ".repeat(20)));
+  }
+
+  /** A slow machine shows as many of its sites, and a refusal as its reason. */
+  private String slowBatches() {
+    Map<String, Long> byHost = new TreeMap<>();
+    times.slowBatches().forEach((site, count) -> byHost.merge(hostOf(site), count, Long::sum));
+    StringBuilder text =
+        new StringBuilder(
+            "%,d waited over 1 s, at %d sites on %d machines"
+                .formatted(sum(byHost), times.slowBatches().size(), byHost.size()));
+    for (Map.Entry<String, Long> host : largest(byHost, MOST_MEMBERS)) {
+      Map<String, Long> own = new TreeMap<>(times.slowBatches());
+      own.keySet().removeIf(site -> !hostOf(site).equals(host.getKey()));
+      text.append("\n" + " ".repeat(20))
+          .append(
+              "%,d at %d sites, most at %s (their machine: %s)"
+                  .formatted(host.getValue(), own.size(), largest(own, 2), shares(Set.of(host.getKey()))));
+    }
+    return text.toString();
+  }
+
+  private String hostOf(String site) {
+    return fleet.hosts(fleet.members().stream().filter(it -> site.equals(it.site())).toList()).get(0);
+  }
+
+  private String refusals() {
+    Map<String, Long> byReason = new TreeMap<>();
+    Map<String, Long> bySite = new TreeMap<>();
+    times
+        .refusals()
+        .forEach(
+            (site, counts) -> {
+              bySite.put(site, sum(counts));
+              counts.forEach((reason, count) -> byReason.merge(reason, count, Long::sum));
+            });
+    return bySite.isEmpty()
+        ? "none"
+        : "%s, at %d sites, most at %s".formatted(byReason, bySite.size(), largest(bySite, MOST_MEMBERS));
   }
 
   private String shares(Set<String> hosts) {
