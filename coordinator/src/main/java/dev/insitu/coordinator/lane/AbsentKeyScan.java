@@ -24,8 +24,8 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Stands in for the replay of an absent site, or for an unfed one's reports. What it has sent since the checkpoint names
- * the keys that the last owner may not have got to.
+ * Stands in for the replay of an absent site, or for an unfed one's reports. What it has sent since
+ * the checkpoint names the keys that the last owner may not have got to.
  */
 public final class AbsentKeyScan {
   /** The keys that wait for their lookups belong to no site, and may take so much of the budget. */
@@ -98,7 +98,9 @@ public final class AbsentKeyScan {
                 ? fedBeat(position)
                 : Long.MAX_VALUE;
         log.periodsFrom(lane.context().horizonMs() - lane.lane().withinMs())
-            .forEach(period -> steps.add(() -> list(lane, new SentLog.Shelf(period, site.name()), fedBeat)));
+            .forEach(
+                period ->
+                    steps.add(() -> list(lane, new SentLog.Shelf(period, site.name()), fedBeat)));
       }
     }
   }

@@ -53,7 +53,11 @@ record TimeMeter(ToLongBiFunction<String, Long> rise) {
           .refusedBatchesByReason()
           .forEach(
               (reason, total) ->
-                  Times.count(times.refusals(), site, reason, rise.applyAsLong(pid + " refused " + reason, total)));
+                  Times.count(
+                      times.refusals(),
+                      site,
+                      reason,
+                      rise.applyAsLong(pid + " refused " + reason, total)));
     }
     readThreads(pid, roleOf(node, metrics), times);
   }

@@ -86,13 +86,16 @@ record TimeReport(Fleet fleet, Times times, long spanMs) {
       text.append("\n" + " ".repeat(20))
           .append(
               "%,d at %d sites, most at %s (their machine: %s)"
-                  .formatted(host.getValue(), own.size(), largest(own, 2), shares(Set.of(host.getKey()))));
+                  .formatted(
+                      host.getValue(), own.size(), largest(own, 2), shares(Set.of(host.getKey()))));
     }
     return text.toString();
   }
 
   private String hostOf(String site) {
-    return fleet.hosts(fleet.members().stream().filter(it -> site.equals(it.site())).toList()).get(0);
+    return fleet
+        .hosts(fleet.members().stream().filter(it -> site.equals(it.site())).toList())
+        .get(0);
   }
 
   private String refusals() {
@@ -107,7 +110,8 @@ record TimeReport(Fleet fleet, Times times, long spanMs) {
             });
     return bySite.isEmpty()
         ? "none"
-        : "%s, at %d sites, most at %s".formatted(byReason, bySite.size(), largest(bySite, MOST_MEMBERS));
+        : "%s, at %d sites, most at %s"
+            .formatted(byReason, bySite.size(), largest(bySite, MOST_MEMBERS));
   }
 
   private String shares(Set<String> hosts) {

@@ -25,7 +25,13 @@ record Times(
 
   static Times empty() {
     return new Times(
-        new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>(), new TreeMap<>());
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new TreeMap<>(),
+        new TreeMap<>());
   }
 
   static <K> void count(Map<String, TreeMap<K, Long>> table, String row, K column, long more) {
