@@ -14,7 +14,7 @@ final class CommandGroups {
           "alerts", "Alerts and cases",
           "status", "Running a cluster",
           "login", "Access",
-          "reference", "The lab: simulations, benchmarks and fault tests");
+          "traffic", "The lab: simulations, benchmarks and fault tests");
 
   private CommandGroups() {}
 

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,6 +118,16 @@ class MisreadInputTest {
         insitu("cluster", "up", "--dir", dir, "--sites", 1, "--rules", rules("AT SITES (so)"));
     assertThat(run.exitCode()).isEqualTo(Failures.BAD_INPUT);
     assertThat(run.err()).contains("twice is AT SITES [so]");
+  }
+
+  @Test
+  void noClusterStartsWithSitesThatCannotBeNamedSo() throws IOException {
+    Path dir = folder.resolve("cluster");
+    for (String sites : List.of("0", "eu,Asia", "eu,", "eu,eu", "eu,west")) {
+      Run run = insitu("cluster", "up", "--dir", dir, "--sites", sites, "--rules", rules(""));
+      assertThat(run.exitCode()).as(sites).isEqualTo(Failures.BAD_INPUT);
+      assertThat(dir).doesNotExist();
+    }
   }
 
   @Test

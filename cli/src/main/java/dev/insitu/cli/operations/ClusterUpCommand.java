@@ -6,6 +6,7 @@ import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Topology;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -20,8 +21,12 @@ final class ClusterUpCommand implements Callable<Integer> {
   @Mixin private ClusterCommand.Folder folder;
   @Mixin private RulesFile rules;
 
-  @Option(names = "--sites", required = true, paramLabel = "N", description = "Three nodes each.")
-  private Integer sites;
+  @Option(
+      names = "--sites",
+      required = true,
+      paramLabel = "N|NAME,...",
+      description = "So many sites s0, s1 and so on, or their names. Each has three nodes.")
+  private String sites;
 
   @Option(names = "--plan", paramLabel = "PLAN", description = "adaptive, even or central.")
   private Plan plan = Plan.ADAPTIVE;
@@ -50,7 +55,8 @@ final class ClusterUpCommand implements Callable<Integer> {
   public Integer call() throws IOException {
     ClusterSpec spec =
         new ClusterSpec(
-            sites,
+            sites.matches("-?[0-9]{1,9}")
+ ? ClusterSpec.numbered(Integer.parseInt(sites)) : List.of(sites.split(",", -1)),
             rules.checked(),
             plan,
             coordinators,

@@ -46,7 +46,7 @@ public record Deployment(
     ShardSecret shardSecret) {
 
   /** Names go into certificates as DNS labels. */
-  static final Pattern NAME = Pattern.compile("[a-z][a-z0-9-]{0,62}");
+  public static final Pattern NAME = Pattern.compile("[a-z][a-z0-9-]{0,62}");
 
   public static Deployment read(Path file) throws IOException {
     Setting root =

@@ -170,7 +170,7 @@ public final class EventFile implements Closeable {
     if (!has(column)) {
       String option =
           column.equals("site") && stream.indexOf(column) < 0
-              ? "--site"
+              ? "--site, --rename"
               : form.timeColumns().contains(column) ? "--time-column" : "--rename";
       throw badHeader(
           "no column '%s'; it reads %s (see %s, --separator and --columns)"

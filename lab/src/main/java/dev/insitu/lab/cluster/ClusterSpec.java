@@ -1,5 +1,6 @@
 package dev.insitu.lab.cluster;
 
+import dev.insitu.host.config.Deployment;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.cluster.Topology;
@@ -19,7 +20,7 @@ import java.util.stream.IntStream;
  * @param siteMembers the nodes of each site
  */
 public record ClusterSpec(
-    int sites,
+    List<String> siteNames,
     Path rules,
     Plan plan,
     int coordinators,
@@ -37,7 +38,16 @@ public record ClusterSpec(
   private static final List<String> LOCATIONS = List.of("west", "north", "east");
 
   public ClusterSpec {
-    require(sites >= 1 && sites <= MOST_SITES, "a local cluster has from 1 to 1,000 sites");
+    requireCount(siteNames.size());
+    for (String name : siteNames) {
+      require(
+          Deployment.NAME.matcher(name + "a").matches() && !name.isEmpty(),
+          "'%s' can't name a site: use a small letter, then small letters, digits or dashes"
+              .formatted(name));
+      require(
+          !LOCATIONS.contains(name) && siteNames.indexOf(name) == siteNames.lastIndexOf(name),
+          "'%s' names another site, or one of the coordinators' locations %s".formatted(name, LOCATIONS));
+    }
     require(coordinators >= 1 && coordinators <= 99, "there are from 1 to 99 coordinators");
     require(beatMs >= 10 && beatMs <= 10_000, "a beat lasts from 10 to 10000 ms");
     require(roundTripMs >= 0, "a round trip can't be negative");
@@ -55,7 +65,7 @@ public record ClusterSpec(
       int roundTripMs,
       double siteMegabits) {
     this(
-        sites,
+        numbered(sites),
         rules,
         plan,
         coordinators,
@@ -77,10 +87,19 @@ public record ClusterSpec(
         DEFAULT_SITE_MEGABITS);
   }
 
+  /** The names s0, s1 and so on. */
+  public static List<String> numbered(int sites) {
+    requireCount(sites);
+    return IntStream.range(0, sites).mapToObj(site -> "s" + site).toList();
+  }
+
+  public int sites() {
+    return siteNames.size();
+  }
+
   Topology topology() {
     List<Group> siteGroups =
-        IntStream.range(0, sites)
-            .mapToObj(site -> "s" + site)
+        siteNames.stream()
             .map(
                 name ->
                     new Group(
@@ -95,6 +114,10 @@ public record ClusterSpec(
       teams.add(new Group(LOCATIONS.get(team), members.mapToObj(n -> "c" + n).toList()));
     }
     return new Topology(siteGroups, teams, beatMs, Roster.of(siteGroups, spareShares));
+  }
+
+  private static void requireCount(int sites) {
+    require(sites >= 1 && sites <= MOST_SITES, "a local cluster has from 1 to 1,000 sites");
   }
 
   private static void require(boolean condition, String rule) {

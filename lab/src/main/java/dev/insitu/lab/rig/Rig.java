@@ -70,7 +70,7 @@ public final class Rig implements AutoCloseable {
     this.cores = new Cores(machines.coordinatorCores());
     ClusterSpec shape =
         new ClusterSpec(
-            spec.calls().sites(),
+            ClusterSpec.numbered(spec.calls().sites()),
             rulesFile,
             Plan.ADAPTIVE,
             LOCATIONS * machines.members(),
