@@ -56,10 +56,7 @@ class ActingTest {
 
   @BeforeAll
   static void start() throws IOException {
-    Path folder = root.resolve("cluster");
-    ClusterSpec shape =
-        new ClusterSpec(2, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
-    cluster = new TestCluster(folder, LocalCluster.up(folder, shape, System.err::println));
+    cluster = TestCluster.up(root, 2, RULES);
     switchToken = cluster.run("token", "add", "switch", "--role", "lookup").out().strip();
   }
 

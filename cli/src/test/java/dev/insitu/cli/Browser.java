@@ -87,6 +87,13 @@ final class Browser implements AutoCloseable {
     return tab;
   }
 
+  Page newTab(String token) {
+    Page tab = newTab();
+    tab.navigate(address + "/#token=" + token);
+    assertThat(tab.locator("#health")).containsText("reachable");
+    return tab;
+  }
+
   static Browser signedIn(String address, String token) {
     Browser browser = new Browser(address);
     browser.page.navigate(address + "/#token=" + token);

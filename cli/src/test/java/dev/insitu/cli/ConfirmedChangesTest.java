@@ -48,11 +48,8 @@ class ConfirmedChangesTest {
 
   @BeforeAll
   static void start() throws IOException {
-    Path folder = root.resolve("cluster");
     String rules = "CREATE STREAM calls (caller TEXT); CREATE LIST edited;" + rule(0);
-    ClusterSpec shape =
-        new ClusterSpec(1, Files.writeString(root.resolve("rules.sql"), rules), Plan.ADAPTIVE);
-    cluster = new TestCluster(folder, LocalCluster.up(folder, shape, System.err::println));
+    cluster = TestCluster.up(root, 1, rules);
     proxy = new RecordingProxy(urlOf("c0"));
     Files.writeString(root.resolve("token"), cluster.processes().token());
   }

@@ -65,13 +65,9 @@ class ConsoleMishapsTest {
 
   @BeforeAll
   static void start(@TempDir Path root) throws Exception {
-    ClusterSpec spec =
-        new ClusterSpec(2, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
-    Path folder = root.resolve("cluster");
-    cluster = new TestCluster(folder, LocalCluster.up(folder, spec, System.err::println));
-    String address = cluster.processes().node("c0").url();
-    coordinator = new Nodes(List.of(address), cluster.processes().token(), null);
-    browser = new Browser(address);
+    cluster = TestCluster.up(root, 2, RULES);
+    coordinator = cluster.node("c0");
+    browser = new Browser(cluster.processes().node("c0").url());
   }
 
   @AfterAll
@@ -557,11 +553,8 @@ class ConsoleMishapsTest {
   }
 
   private static Page newTab() throws IOException {
-    Page tab = browser.newTab();
-    tab.navigate(browser.address + "/#token=" + cluster.processes().token());
-    assertThat(tab.locator("#health")).containsText("reachable");
-    return tab;
-  }
+ return browser.newTab(cluster.processes().token());
+ }
 
   private void open(String place) {
     page.navigate(browser.address + "/#" + place);

@@ -52,10 +52,7 @@ class ListsTest {
 
   @BeforeAll
   static void start() throws IOException {
-    Path folder = root.resolve("cluster");
-    ClusterSpec shape =
-        new ClusterSpec(2, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
-    cluster = new TestCluster(folder, LocalCluster.up(folder, shape, System.err::println));
+    cluster = TestCluster.up(root, 2, RULES);
   }
 
   @AfterAll
@@ -72,14 +69,14 @@ class ListsTest {
     call("s0", "missed", "+9991");
     cluster.run(
         "lists", "put", "hot", cluster.file("hot.txt", "\ufeff+882\r\n\r\n+883\r\n+882\r\n"));
-    awaitAlerts("early");
+    cluster.awaitAlerts("hot_calls", "early");
 
     cluster.run("lists", "remove", "hot", "+882");
     cluster.run("lists", "add", "hot", "+999", "--reason", "seen in a report");
     awaitSites("hot");
     call("s1", "missed", "+9992");
     call("s1", "kept", "+9993");
-    awaitAlerts("early", "kept");
+    cluster.awaitAlerts("hot_calls", "early", "kept");
 
     assertThat(cluster.alerts("hot_calls").get(1).at("/events/0").fieldNames())
         .toIterable()
@@ -138,15 +135,15 @@ class ListsTest {
   @Test
   @Order(4)
   void badInputIsRefusedAndChangesNothing() throws Exception {
-    assertRefused("PUT", "/v1/lists/hot", "+1\n+2\t+3\n", 400, "line 2");
-    assertRefused("PUT", "/v1/lists/9lives", "+1", 400, "name");
-    assertRefused("PUT", "/v1/lists/hot/", "", 400, "empty");
-    assertRefused("PUT", "/v1/lists/hott/+1", "", 404, "no list named hott");
-    assertRefused("PUT", "/v1/lists/hot/+1", "{\"expires_at\": 1799000000}", 400, "in the past");
-    assertRefused("PUT", "/v1/lists/hot/+1", "{\"expiry\": 5}", 400, "no field 'expiry'");
-    assertRefused("PUT", "/v1/lists/hot/+1", "because", 400, "JSON object");
-    assertRefused("DELETE", "/v1/lists/hot/+1", "", 404, "no such entry");
-    assertRefused(
+    cluster.assertRefused("PUT", "/v1/lists/hot", "+1\n+2\t+3\n", 400, "line 2");
+    cluster.assertRefused("PUT", "/v1/lists/9lives", "+1", 400, "name");
+    cluster.assertRefused("PUT", "/v1/lists/hot/", "", 400, "empty");
+    cluster.assertRefused("PUT", "/v1/lists/hott/+1", "", 404, "no list named hott");
+    cluster.assertRefused("PUT", "/v1/lists/hot/+1", "{\"expires_at\": 1799000000}", 400, "in the past");
+    cluster.assertRefused("PUT", "/v1/lists/hot/+1", "{\"expiry\": 5}", 400, "no field 'expiry'");
+    cluster.assertRefused("PUT", "/v1/lists/hot/+1", "because", 400, "JSON object");
+    cluster.assertRefused("DELETE", "/v1/lists/hot/+1", "", 404, "no such entry");
+    cluster.assertRefused(
         "PUT",
         "/v1/rules/r",
         "CREATE RULE r ON calls WITHIN 1 HOUR WHERE callee IN LIST hott HAVING COUNT(*) > 1",
@@ -165,7 +162,7 @@ class ListsTest {
             .toList();
     cluster.processes().cut("s1");
     cluster.run("lists", "put", "hot", cluster.file("many.txt", String.join("\n", many)));
-    String coordinator = nodes(null).get(0).name();
+    String coordinator = cluster.nodes(null).get(0).name();
     cluster.processes().kill(coordinator);
     cluster.run("lists", "add", "hot", "+8");
     TestCluster.await(() -> lacking("hot").equals(List.of("s1")));
@@ -173,10 +170,10 @@ class ListsTest {
 
     call("s1", "away", many.get(7));
     call("s1", "away", "+8");
-    for (LocalNode member : nodes("s0")) {
+    for (LocalNode member : cluster.nodes("s0")) {
       cluster.processes().kill(member.name());
     }
-    for (LocalNode member : nodes("s0")) {
+    for (LocalNode member : cluster.nodes("s0")) {
       cluster.processes().start(member.name());
     }
     cluster.processes().start(coordinator);
@@ -185,7 +182,7 @@ class ListsTest {
     call("s0", "back", many.get(399_999) + "12");
     call("s1", "back", "+8");
 
-    awaitAlerts("early", "kept", "back");
+    cluster.awaitAlerts("hot_calls", "early", "kept", "back");
     assertThat(entries("hot", "--site", "s0")).hasSize(many.size() + 1).isEqualTo(entries("hot"));
   }
 
@@ -194,7 +191,7 @@ class ListsTest {
   void theConsoleShowsAndChangesLists() throws Exception {
     String markup = "<img src=x onerror=alert(1)>/?#";
     try (Browser browser =
-        Browser.signedIn(nodes(null).get(1).url(), cluster.processes().token())) {
+        Browser.signedIn(cluster.nodes(null).get(1).url(), cluster.processes().token())) {
       Page page = browser.page;
       page.click("nav >> text=Lists");
       page.click("#list-names >> text=hot");
@@ -247,7 +244,7 @@ class ListsTest {
     cluster.run("lists", "add", "trusted", "guest", "--for", "1h");
     awaitSites("trusted");
     long expiresAt = expiryOf("guest");
-    List<LocalNode> coordinators = nodes(null);
+    List<LocalNode> coordinators = cluster.nodes(null);
     for (LocalNode node : coordinators) {
       cluster.processes().kill(node.name());
       Folders.delete(Path.of(node.data()));
@@ -260,8 +257,8 @@ class ListsTest {
     TestCluster.await(() -> cluster.attempt("lists", "add", "trusted", "friend").exitCode() == 0);
     call("s0", "restored", "+8");
     call("s1", "restored", "+8");
-    TestCluster.await(() -> alertedKeys().contains("restored"));
-    assertThat(alertedKeys()).contains("restored").doesNotContain("away", "missed");
+    TestCluster.await(() -> cluster.alertedKeys("hot_calls").contains("restored"));
+    assertThat(cluster.alertedKeys("hot_calls")).contains("restored").doesNotContain("away", "missed");
 
     awaitSites("trusted");
     assertThat(entries("trusted")).containsExactly("friend", "guest", "missed");
@@ -304,17 +301,17 @@ class ListsTest {
   }
 
   private static List<LocalNode> killCoordinators() throws Exception {
-    for (LocalNode node : nodes(null)) {
+    for (LocalNode node : cluster.nodes(null)) {
       cluster.processes().kill(node.name());
     }
-    return nodes(null);
+    return cluster.nodes(null);
   }
 
   private static void startCoordinators() throws Exception {
-    for (LocalNode node : nodes(null)) {
+    for (LocalNode node : cluster.nodes(null)) {
       cluster.processes().start(node.name());
     }
-    for (LocalNode node : nodes(null)) {
+    for (LocalNode node : cluster.nodes(null)) {
       cluster.processes().awaitReady(node.name());
     }
   }
@@ -325,17 +322,11 @@ class ListsTest {
   }
 
   private static void call(String site, String caller, String callee) throws Exception {
-    new Caller(cluster.processes().token(), nodes(site).stream().map(LocalNode::url).toList())
+    new Caller(cluster.processes().token(), cluster.nodes(site).stream().map(LocalNode::url).toList())
         .save("{\"caller\": \"%s\", \"callee\": \"%s\"}".formatted(caller, callee));
   }
 
   /** The members of a site, or for null the coordinators. */
-  private static List<LocalNode> nodes(String site) throws IOException {
-    return cluster.processes().nodes().stream()
-        .filter(node -> Objects.equals(node.site(), site))
-        .toList();
-  }
-
   private static List<String> entries(String... listAndOptions) {
     return cluster
         .run(
@@ -359,33 +350,5 @@ class ListsTest {
   private static void awaitSites(String list) throws Exception {
     TestCluster.await(() -> lacking(list).isEmpty());
     assertThat(lacking(list)).isEmpty();
-  }
-
-  private static List<String> alertedKeys() throws IOException {
-    return cluster.alerts("hot_calls").stream()
-        .filter(record -> record.path("type").asText().equals("alert"))
-        .map(alert -> alert.get("key").asText())
-        .toList();
-  }
-
-  private static void awaitAlerts(String... keys) throws Exception {
-    TestCluster.await(() -> alertedKeys().size() >= keys.length);
-    assertThat(alertedKeys()).containsExactly(keys);
-  }
-
-  private static void assertRefused(
-      String method, String path, String body, int status, String detail) throws Exception {
-    HttpResponse<String> answer =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .build()
-            .send(
-                HttpRequest.newBuilder(URI.create(nodes(null).get(1).url() + path))
-                    .header("Authorization", "Bearer " + cluster.processes().token())
-                    .method(method, HttpRequest.BodyPublishers.ofString(body))
-                    .build(),
-                HttpResponse.BodyHandlers.ofString());
-    assertThat(answer.body()).contains(detail);
-    assertThat(answer.statusCode()).isEqualTo(status);
   }
 }

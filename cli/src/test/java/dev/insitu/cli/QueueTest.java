@@ -58,13 +58,9 @@ class QueueTest {
             + RULE.formatted("bulk", 1, "")
             + RULE.formatted("other", 1, "")
             + RULE.formatted("busy", 100_000, "");
-    ClusterSpec spec =
-        new ClusterSpec(2, Files.writeString(root.resolve("rules.sql"), rules), Plan.ADAPTIVE);
-    Path folder = root.resolve("cluster");
-    cluster = new TestCluster(folder, LocalCluster.up(folder, spec, System.err::println));
-    String address = cluster.processes().node("c0").url();
-    coordinator = new Nodes(List.of(address), cluster.processes().token(), null);
-    browser = new Browser(address);
+    cluster = TestCluster.up(root, 2, rules);
+    coordinator = cluster.node("c0");
+    browser = new Browser(cluster.processes().node("c0").url());
   }
 
   @AfterAll
@@ -77,7 +73,7 @@ class QueueTest {
 
   @BeforeEach
   void openATab() throws IOException {
-    page = newTab(cluster.processes().token());
+    page = browser.newTab(cluster.processes().token());
   }
 
   @AfterEach
@@ -208,7 +204,7 @@ class QueueTest {
     open(place);
     page.fill("#one-case textarea", "half a thought");
     page.close();
-    page = newTab(cluster.processes().token());
+    page = browser.newTab(cluster.processes().token());
     open(place);
     assertThat(page.locator("#one-case textarea")).hasValue("half a thought");
 
@@ -269,7 +265,7 @@ class QueueTest {
     pay("r,other,0.9");
     page.close();
     page =
-        newTab(
+        browser.newTab(
             cluster
                 .run("token", "add", "iva", "--role=read", "--json")
                 .json()
@@ -294,13 +290,6 @@ class QueueTest {
     assertThat(page.locator("#sign-in")).isVisible();
     assertThat(page.locator("#token")).isEmpty();
     assertThat(caseOf("r").get("status").asText()).isEqualTo("open");
-  }
-
-  private static Page newTab(String token) {
-    Page tab = browser.newTab();
-    tab.navigate(browser.address + "/#token=" + token);
-    assertThat(tab.locator("#health")).containsText("reachable");
-    return tab;
   }
 
   private void open(String place) {

@@ -47,10 +47,7 @@ class TablesTest {
 
   @BeforeAll
   static void start() throws IOException {
-    Path folder = root.resolve("cluster");
-    ClusterSpec shape =
-        new ClusterSpec(2, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
-    cluster = new TestCluster(folder, LocalCluster.up(folder, shape, System.err::println));
+    cluster = TestCluster.up(root, 2, RULES);
   }
 
   @AfterAll
@@ -75,7 +72,7 @@ class TablesTest {
       }
     }
 
-    awaitAlerts("over", "+1");
+    cluster.awaitAlerts("over", "+1");
     assertThat(
             cluster
                 .alerts("over")
@@ -114,7 +111,7 @@ class TablesTest {
             "rates.ndjson",
             "{\"prefix\": \"+8\", \"price\": 99}\n{\"prefix\": \"+88\", \"price\": 10}\n"));
 
-    awaitAlerts("dear", "+88");
+    cluster.awaitAlerts("dear", "+88");
     assertThat(cluster.alerts("dear").get(0).get("events")).hasSize(7);
   }
 
@@ -144,34 +141,34 @@ class TablesTest {
     String many =
         IntStream.range(0, 200_000).mapToObj(i -> "+7" + i + ",5\n").collect(Collectors.joining());
 
-    assertRefused(
+    cluster.assertRefused(
         "PUT", "/v1/tables/subs", "msisdn,cap\n+1,5\n+2,much\n", 400, "line 3: cap must be");
-    assertRefused(
+    cluster.assertRefused(
         "PUT", "/v1/tables/subs", "msisdn,cap\n+1,5\n+2,6\n+1,5\n", 400, "line 4: an earlier row");
-    assertRefused(
+    cluster.assertRefused(
         "PUT",
         "/v1/tables/subs",
         "msisdn,cap\n" + many + "+75,6\n",
         400,
         "line 200002: an earlier row");
-    assertRefused("PUT", "/v1/tables/subs", "msisdn,cap\n3.85911E+11,5\n", 400, "has rounded");
-    assertRefused("PUT", "/v1/tables/subs", "msisdn,limit\n+1,5\n", 400, "no column 'cap'");
-    assertRefused("PUT", "/v1/tables/subs", "msisdn,cap\n", 400, "tables put --empty");
-    assertRefused("PUT", "/v1/tables/sub", "msisdn,cap\n+1,5\n", 404, "only rates, subs");
-    assertRefused(
+    cluster.assertRefused("PUT", "/v1/tables/subs", "msisdn,cap\n3.85911E+11,5\n", 400, "has rounded");
+    cluster.assertRefused("PUT", "/v1/tables/subs", "msisdn,limit\n+1,5\n", 400, "no column 'cap'");
+    cluster.assertRefused("PUT", "/v1/tables/subs", "msisdn,cap\n", 400, "tables put --empty");
+    cluster.assertRefused("PUT", "/v1/tables/sub", "msisdn,cap\n+1,5\n", 404, "only rates, subs");
+    cluster.assertRefused(
         "PUT",
         "/v1/tables/subs",
         "CREATE TABLE subs (msisdn TEXT PRIMARY KEY)",
         409,
         "can only gain");
-    assertRefused(
+    cluster.assertRefused(
         "PUT", "/v1/tables/subs/+1", "{\"cap\": 1, \"segmnt\": \"a\"}", 400, "only the columns");
-    assertRefused(
+    cluster.assertRefused(
         "PUT", "/v1/tables/subs/+1", "{\"cap\": 1,\n \"msisdn\": \"+2\"}", 400, "another key");
-    assertRefused("PUT", "/v1/tables/subs/+1", "segment\ngold\n", 400, "no column 'cap'");
-    assertRefused("DELETE", "/v1/tables/subs/+9", "", 404, "no such entry");
-    assertRefused("PUT", "/v1/lists/subs", "+1\n", 409, "is a table");
-    assertRefused("PUT", "/v1/lists/subs/+1", "", 409, "is a table");
+    cluster.assertRefused("PUT", "/v1/tables/subs/+1", "segment\ngold\n", 400, "no column 'cap'");
+    cluster.assertRefused("DELETE", "/v1/tables/subs/+9", "", 404, "no such entry");
+    cluster.assertRefused("PUT", "/v1/lists/subs", "+1\n", 409, "is a table");
+    cluster.assertRefused("PUT", "/v1/lists/subs/+1", "", 409, "is a table");
 
     assertThat(rows("subs")).isEqualTo(before);
   }
@@ -199,11 +196,11 @@ class TablesTest {
     awaitSites("subs");
     awaitSites("rates");
     List<String> before = rows("rates");
-    for (LocalNode node : nodes(null)) {
+    for (LocalNode node : cluster.nodes(null)) {
       cluster.processes().kill(node.name());
       Folders.delete(Path.of(node.data()));
     }
-    for (LocalNode node : nodes(null)) {
+    for (LocalNode node : cluster.nodes(null)) {
       cluster.processes().start(node.name());
     }
     TestCluster.await(
@@ -211,25 +208,19 @@ class TablesTest {
     awaitSites("rates");
     call("s0", "+2", "+91", 1);
 
-    TestCluster.await(() -> alertedKeys("dear").contains("+9"));
-    assertThat(alertedKeys("dear")).contains("+9");
+    TestCluster.await(() -> cluster.alertedKeys("dear").contains("+9"));
+    assertThat(cluster.alertedKeys("dear")).contains("+9");
     assertThat(rows("rates")).containsAll(before).hasSize(3);
   }
 
   private static void call(String site, String caller, String callee, int charge) throws Exception {
-    new Caller(cluster.processes().token(), nodes(site).stream().map(LocalNode::url).toList())
+    new Caller(cluster.processes().token(), cluster.nodes(site).stream().map(LocalNode::url).toList())
         .save(
             "{\"caller\": \"%s\", \"callee\": \"%s\", \"charge\": %d}"
                 .formatted(caller, callee, charge));
   }
 
   /** The members of a site, or for null the coordinators. */
-  private static List<LocalNode> nodes(String site) throws IOException {
-    return cluster.processes().nodes().stream()
-        .filter(node -> Objects.equals(node.site(), site))
-        .toList();
-  }
-
   private static List<String> rows(String... tableAndOptions) {
     return cluster
         .run(
@@ -243,33 +234,5 @@ class TablesTest {
   private static void awaitSites(String table) throws Exception {
     TestCluster.await(
         () -> cluster.run("tables", "show", table, "--json").json().get("lacking").isEmpty());
-  }
-
-  private static List<String> alertedKeys(String rule) throws IOException {
-    return cluster.alerts(rule).stream()
-        .filter(record -> record.path("type").asText().equals("alert"))
-        .map(alert -> alert.get("key").asText())
-        .toList();
-  }
-
-  private static void awaitAlerts(String rule, String... keys) throws Exception {
-    TestCluster.await(() -> alertedKeys(rule).size() >= keys.length);
-    assertThat(alertedKeys(rule)).containsExactly(keys);
-  }
-
-  private static void assertRefused(
-      String method, String path, String body, int status, String detail) throws Exception {
-    HttpResponse<String> answer =
-        HttpClient.newBuilder()
-            .version(HttpClient.Version.HTTP_1_1)
-            .build()
-            .send(
-                HttpRequest.newBuilder(URI.create(nodes(null).get(1).url() + path))
-                    .header("Authorization", "Bearer " + cluster.processes().token())
-                    .method(method, HttpRequest.BodyPublishers.ofString(body))
-                    .build(),
-                HttpResponse.BodyHandlers.ofString());
-    assertThat(answer.body()).contains(detail);
-    assertThat(answer.statusCode()).isEqualTo(status);
   }
 }

@@ -9,10 +9,15 @@ import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
 import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
@@ -28,6 +33,13 @@ record TestCluster(Path folder, LocalCluster processes) {
     return new TestCluster(folder, LocalCluster.up(folder, shape, System.err::println));
   }
 
+  /** With these rules instead. They and the cluster's own folder lie under the root. */
+  static TestCluster up(Path root, int sites, String rules) throws IOException {
+    Path folder = root.resolve("cluster");
+    ClusterSpec shape = new ClusterSpec(sites, Files.writeString(root.resolve("rules.sql"), rules), Plan.ADAPTIVE);
+    return new TestCluster(folder, LocalCluster.up(folder, shape, System.err::println));
+  }
+
   Run attempt(Object... arguments) {
     return Run.insitu(Stream.concat(Stream.of(arguments), Stream.of("--dir", folder)).toArray());
   }
@@ -40,8 +52,17 @@ record TestCluster(Path folder, LocalCluster processes) {
 
   Nodes coordinators() throws IOException {
     List<String> urls =
-        processes.nodes().stream().filter(it -> it.site() == null).map(LocalNode::url).toList();
+        nodes(null).stream().map(LocalNode::url).toList();
     return new Nodes(urls, processes.token(), null);
+  }
+
+  /** The members of a site, or for null the coordinators. */
+  List<LocalNode> nodes(String site) throws IOException {
+    return processes.nodes().stream().filter(node -> Objects.equals(node.site(), site)).toList();
+  }
+
+  Nodes node(String name) throws IOException {
+    return new Nodes(List.of(processes.node(name).url()), processes.token(), null);
   }
 
   Path file(String name, String content) throws IOException {
@@ -54,6 +75,34 @@ record TestCluster(Path folder, LocalCluster processes) {
       records.add(Output.JSON.readTree(line));
     }
     return records;
+  }
+
+  List<String> alertedKeys(String rule) throws IOException {
+    return alerts(rule).stream()
+        .filter(record -> record.path("type").asText().equals("alert"))
+        .map(alert -> alert.get("key").asText())
+        .toList();
+  }
+
+  void awaitAlerts(String rule, String... keys) throws Exception {
+    await(() -> alertedKeys(rule).size() >= keys.length);
+    assertThat(alertedKeys(rule)).containsExactly(keys);
+  }
+
+  void assertRefused(
+      String method, String path, String body, int status, String detail) throws Exception {
+    HttpResponse<String> answer =
+        HttpClient.newBuilder()
+            .version(HttpClient.Version.HTTP_1_1)
+            .build()
+            .send(
+                HttpRequest.newBuilder(URI.create(nodes(null).get(1).url() + path))
+                    .header("Authorization", "Bearer " + processes.token())
+                    .method(method, HttpRequest.BodyPublishers.ofString(body))
+                    .build(),
+                HttpResponse.BodyHandlers.ofString());
+    assertThat(answer.body()).contains(detail);
+    assertThat(answer.statusCode()).isEqualTo(status);
   }
 
   /** Waits until the condition holds, or patience ends. The caller asserts what must be so. */

@@ -37,12 +37,8 @@ class UnusualKeysTest {
 
   @BeforeAll
   static void start(@TempDir Path root) throws Exception {
-    ClusterSpec spec =
-        new ClusterSpec(1, Files.writeString(root.resolve("rules.sql"), RULES), Plan.ADAPTIVE);
-    Path folder = root.resolve("cluster");
-    cluster = new TestCluster(folder, LocalCluster.up(folder, spec, System.err::println));
-    coordinator =
-        new Nodes(List.of(cluster.processes().node("c0").url()), cluster.processes().token(), null);
+    cluster = TestCluster.up(root, 1, RULES);
+    coordinator = cluster.node("c0");
     cluster.run(
         "send",
         "--site",

@@ -14,16 +14,15 @@ import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Shows and changes lists on a coordinator. */
 final class ListRoutes {
   static final String PATH = "/v1/lists/{name}";
   static final int MOST_ENTRIES_A_PAGE = 10_000;
-
-  private static final String SEEN = "Seen-Changed-At";
-  static final long MOST_UPLOAD_BYTES = 1L << 30;
 
   private final CoordinatorApi coordinator;
 
@@ -48,6 +47,11 @@ final class ListRoutes {
   }
 
   private CompletableFuture<Reply> all(Request request) {
+    return overview(coordinator, false);
+  }
+
+  /** All tables, with their declarations, or else all plain lists. */
+  static CompletableFuture<Reply> overview(CoordinatorApi coordinator, boolean ofTables) {
     return coordinator
         .lists()
         .all()
@@ -55,15 +59,15 @@ final class ListRoutes {
             lists ->
                 Reply.json(
                     json -> {
-                      json.writeArrayFieldStart("lists");
+                      json.writeArrayFieldStart(ofTables ? "tables" : "lists");
                       List<TableSchema> tables = coordinator.tableSchemas();
                       for (ListsApi.Status list : lists) {
-                        if (TableSchema.named(list.head().getName(), tables).isPresent()) {
-                          continue;
+                        Optional<TableSchema> table = TableSchema.named(list.head().getName(), tables);
+                        if (table.isPresent() == ofTables) {
+                          json.writeStartObject();
+                          write(json, list, table.orElse(null));
+                          json.writeEndObject();
                         }
-                        json.writeStartObject();
-                        write(json, list);
-                        json.writeEndObject();
                       }
                       json.writeEndArray();
                     }));
@@ -144,6 +148,13 @@ final class ListRoutes {
     }
   }
 
+  static void write(JsonGenerator json, ListsApi.Status status, @Nullable TableSchema table) throws IOException {
+    write(json, status);
+    if (table != null) {
+      json.writeStringField("text", table.text());
+    }
+  }
+
   private static void write(JsonGenerator json, ListEntry entry) throws IOException {
     json.writeStringField("entry", entry.getText());
     write(json, entry.getVersion());
@@ -165,24 +176,10 @@ final class ListRoutes {
     }
   }
 
-  static long changedMs(Request upload) {
-    return Math.max(1, upload.time("changed_at", Long.MAX_VALUE));
-  }
-
-  static OptionalLong seenMs(Request upload) {
-    return upload.header(SEEN).stream().mapToLong(it -> Request.number(SEEN, it)).findAny();
-  }
-
-  private final class Upload implements Route.FileHandler {
-    @Override
-    public long mostBytes() {
-      return MOST_UPLOAD_BYTES;
-    }
-
-    @Override
-    public Path newFile() {
-      return coordinator.lists().newUploadFile();
-    }
+  private final class Upload extends ListUpload {
+    Upload() {
+ super(coordinator);
+ }
 
     @Override
     public CompletableFuture<Reply> handle(Request request, Path body) {

@@ -57,26 +57,7 @@ final class TableRoutes {
   }
 
   private CompletableFuture<Reply> all(Request request) {
-    return coordinator
-        .lists()
-        .all()
-        .thenApply(
-            lists ->
-                Reply.json(
-                    json -> {
-                      List<TableSchema> tables = coordinator.tableSchemas();
-                      json.writeArrayFieldStart("tables");
-                      for (ListsApi.Status list : lists) {
-                        TableSchema table =
-                            TableSchema.named(list.head().getName(), tables).orElse(null);
-                        if (table != null) {
-                          json.writeStartObject();
-                          write(json, list, table);
-                          json.writeEndObject();
-                        }
-                      }
-                      json.writeEndArray();
-                    }));
+    return ListRoutes.overview(coordinator, true);
   }
 
   private CompletableFuture<Reply> show(Request request) {
@@ -92,7 +73,7 @@ final class TableRoutes {
                     page ->
                         Reply.json(
                             json -> {
-                              write(json, page.status(), table);
+                              ListRoutes.write(json, page.status(), table);
                               writeRows(
                                   json,
                                   table,
@@ -180,12 +161,6 @@ final class TableRoutes {
     return entry;
   }
 
-  private static void write(JsonGenerator json, ListsApi.Status status, TableSchema table)
-      throws IOException {
-    ListRoutes.write(json, status);
-    json.writeStringField("text", table.text());
-  }
-
   private static FileForm formOf(Request request) {
     Map<String, String> renamed = new HashMap<>();
     for (String pair : listed(request, "rename")) {
@@ -207,16 +182,10 @@ final class TableRoutes {
     return request.parameter(parameter).map(all -> List.of(all.split(",", -1))).orElse(List.of());
   }
 
-  private final class Upload implements Route.FileHandler {
-    @Override
-    public long mostBytes() {
-      return ListRoutes.MOST_UPLOAD_BYTES;
-    }
-
-    @Override
-    public Path newFile() {
-      return coordinator.lists().newUploadFile();
-    }
+  private final class Upload extends ListUpload {
+    Upload() {
+ super(coordinator);
+ }
 
     @Override
     public CompletableFuture<Reply> handle(Request request, Path body) {
@@ -251,7 +220,7 @@ final class TableRoutes {
               status ->
                   withTable(
                       request,
-                      now -> completedFuture(Reply.json(json -> write(json, status, now)))));
+                      now -> completedFuture(Reply.json(json -> ListRoutes.write(json, status, now)))));
     }
 
     private CompletableFuture<Reply> replace(Request request, Path body) {
@@ -267,9 +236,9 @@ final class TableRoutes {
                   notes.add(note);
                 }
               },
-              ListRoutes.changedMs(request),
+              changedMs(request),
               request.flag("empty"),
-              ListRoutes.seenMs(request),
+              seenMs(request),
               ChangeRequest.of(request))
           .thenApply(
               status ->

@@ -1,5 +1,7 @@
 package dev.insitu.cli.rules;
 
+import static dev.insitu.cli.rules.ListKind.LIST;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.cli.Output;
@@ -27,11 +29,6 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "lists", description = "Shows and changes the lists of a running cluster.")
 public final class ListsCommand {
-  private static final String PATH = "/v1/lists";
-  private static final int PAGE_ENTRIES = 10_000;
-  private static final int SHOWN_ENTRIES = 20;
-  private static final int SHOWN_SITES = 10;
-
   @Command(description = "Makes the lines of a file the whole list, which is created if need be.")
   void put(
       @Mixin Target target,
@@ -51,12 +48,12 @@ public final class ListsCommand {
             file + " has no entries; if the list is to be empty, add --empty");
       }
       output.note("sending %,d lines".formatted(lines));
-      printChange(
+      ListKind.printChange(
           output,
           target
               .coordinators()
               .upload(
-                  pathOf(name), lines == 0 ? Query.NONE.with("empty", true) : Query.NONE, checked));
+                  LIST.pathOf(name), lines == 0 ? Query.NONE.with("empty", true) : Query.NONE, checked));
     } finally {
       Files.delete(checked);
     }
@@ -133,7 +130,7 @@ public final class ListsCommand {
       body.withArrayProperty("add").add(notes(reason, life).put("entry", entry));
     }
     body.set("remove", Output.JSON.valueToTree(removed));
-    printChange(output, target.coordinators().change("PATCH", pathOf(name), body.toString()));
+    ListKind.printChange(output, target.coordinators().change("PATCH", LIST.pathOf(name), body.toString()));
   }
 
   private static ObjectNode notes(@Nullable String reason, @Nullable String life) {
@@ -171,12 +168,10 @@ public final class ListsCommand {
     }
     Nodes nodes = target.nodesOf(site);
     if (name == null) {
-      JsonNode answer = nodes.get(PATH);
-      output.result(
-          answer, () -> printLists(output, "LIST", answer.get("lists").valueStream().toList()));
+      LIST.printOverview(nodes, output);
     } else if (entry != null) {
       JsonNode answer =
-          nodes.get(pathOf(name) + "/" + Nodes.segment(entry) + (prefix ? "?prefix=true" : ""));
+          nodes.get(LIST.pathOf(name, entry) + (prefix ? "?prefix=true" : ""));
       output.result(
           answer,
           () -> {
@@ -189,20 +184,20 @@ public final class ListsCommand {
             }
           });
     } else if (allEntries) {
-      printAllEntries(nodes, output, name);
+      LIST.printAllItems(nodes, output, name, it -> ListFile.format(it.get("entry").asText()));
     } else {
-      JsonNode answer = nodes.get(pathOf(name) + "?limit=" + SHOWN_ENTRIES);
+      JsonNode answer = LIST.firstPage(nodes, name);
       output.result(answer, () -> printList(output, answer));
     }
   }
 
   /** Leaves a list alone that exists. */
   static void create(Nodes coordinators, String name) throws IOException, InterruptedException {
-    coordinators.change("PUT", pathOf(name), "", "If-None-Match", "*");
+    coordinators.change("PUT", LIST.pathOf(name), "", "If-None-Match", "*");
   }
 
   static List<String> names(Nodes coordinators) throws IOException, InterruptedException {
-    return coordinators.get(PATH).get("lists").findValuesAsText("name");
+    return coordinators.get(LIST.path()).get("lists").findValuesAsText("name");
   }
 
   private static void edit(
@@ -217,8 +212,8 @@ public final class ListsCommand {
     }
     Nodes coordinators = target.coordinators();
     for (String entry : entries) {
-      printChange(
-          output, coordinators.change(method, pathOf(name) + "/" + Nodes.segment(entry), body));
+      ListKind.printChange(
+          output, coordinators.change(method, LIST.pathOf(name, entry), body));
     }
   }
 
@@ -229,45 +224,12 @@ public final class ListsCommand {
     return Duration.parse((life.endsWith("d") ? "P" : "PT") + life).toMillis();
   }
 
-  private static String pathOf(String name) {
-    return PATH + "/" + Nodes.segment(name);
-  }
-
-  static void printChange(Output output, JsonNode list) {
-    long size = list.get("size").asLong();
-    output.result(
-        list,
-        () ->
-            output.line(
-                "%s: version %d, with %,d %s"
-                    .formatted(
-                        list.get("name").asText(),
-                        list.get("version").asLong(),
-                        size,
-                        size == 1 ? "entry" : "entries")));
-  }
-
-  private static void printAllEntries(Nodes nodes, Output output, String name)
-      throws IOException, InterruptedException {
-    Set<JsonNode> versions = new HashSet<>();
-    for (String after = ""; after != null && !output.isClosed(); ) {
-      JsonNode page = nodes.get(pathOf(name) + "?limit=" + PAGE_ENTRIES + after);
-      versions.add(page.get("version"));
-      output.results(page.get("entries"), entry -> ListFile.format(entry.get("entry").asText()));
-      after = page.has("next") ? "&after=" + Nodes.segment(page.get("next").asText()) : null;
-    }
-    if (versions.size() > 1) {
-      output.note(
-          "warning: the list changed while it was read, so these entries are of several versions");
-    }
-  }
-
   private static void printList(Output output, JsonNode list) {
-    printLists(output, "LIST", List.of(list));
+    LIST.printStatuses(output, List.of(list));
     if (list.has("holding_lost_changes")) {
       output.note(
           "warning: the coordinators have lost changes that these sites still use: "
-              + names(list.get("holding_lost_changes")));
+              + ListKind.names(list.get("holding_lost_changes")));
     }
     if (!list.get("entries").isEmpty()) {
       output.line("");
@@ -278,33 +240,6 @@ public final class ListsCommand {
     }
   }
 
-  /** A site tells from which event on it uses the version, and a coordinator the rest. */
-  static void printLists(Output output, String kind, List<JsonNode> lists) {
-    boolean ofSite = lists.stream().anyMatch(list -> list.has("seq"));
-    List<List<String>> rows = new ArrayList<>();
-    rows.add(
-        ofSite
-            ? List.of(kind, "VERSION", "CHANGED", "FROM SEQ")
-            : List.of(kind, "VERSION", "CHANGED", "ENTRIES", "RULES", "SITES THAT LACK IT"));
-    for (JsonNode list : lists) {
-      List<String> row =
-          new ArrayList<>(
-              List.of(
-                  list.get("name").asText(),
-                  list.get("version").asText(),
-                  time(list.path("changed_at"))));
-      row.addAll(
-          ofSite
-              ? List.of(list.get("seq").asText())
-              : List.of(
-                  "%,d".formatted(list.get("size").asLong()),
-                  names(list.get("rules")),
-                  names(list.get("lacking"))));
-      rows.add(row);
-    }
-    output.table(rows);
-  }
-
   private static void printEntries(Output output, List<JsonNode> entries) {
     List<List<String>> rows =
         new ArrayList<>(List.of(List.of("ENTRY", "SINCE", "EXPIRES", "REASON")));
@@ -313,27 +248,10 @@ public final class ListsCommand {
             rows.add(
                 List.of(
                     entry.get("entry").asText(),
-                    time(entry.path("changed_at")),
-                    time(entry.path("expires_at")),
+                    ListKind.time(entry.path("changed_at")),
+                    ListKind.time(entry.path("expires_at")),
                     entry.path("reason").asText())));
     output.table(rows);
   }
 
-  private static String time(JsonNode epochMs) {
-    return epochMs.isNumber() ? Output.time(epochMs.asLong()) : "-";
-  }
-
-  private static String names(JsonNode array) {
-    String first =
-        array
-            .valueStream()
-            .limit(SHOWN_SITES)
-            .map(JsonNode::asText)
-            .collect(Collectors.joining(", "));
-    return array.isEmpty()
-        ? "-"
-        : array.size() > SHOWN_SITES
-            ? first + " and " + (array.size() - SHOWN_SITES) + " more"
-            : first;
-  }
 }

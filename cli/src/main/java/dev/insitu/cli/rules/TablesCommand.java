@@ -1,5 +1,7 @@
 package dev.insitu.cli.rules;
 
+import static dev.insitu.cli.rules.ListKind.TABLE;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.LayoutOptions;
 import dev.insitu.cli.Output;
@@ -30,10 +32,6 @@ import picocli.CommandLine.Parameters;
     name = "tables",
     description = "Declares, shows and changes the tables of a running cluster.")
 public final class TablesCommand {
-  private static final String PATH = "/v1/tables";
-  private static final int PAGE_ROWS = 10_000;
-  private static final int SHOWN_ROWS = 20;
-
   @Command(description = "Creates the tables of a file, or adds their new NULL or DEFAULT columns.")
   void create(
       @Mixin Target target,
@@ -66,20 +64,20 @@ public final class TablesCommand {
       throws IOException, InterruptedException {
     Query query = layout.query().with("empty", mayEmpty ? true : null);
     Nodes coordinators = target.coordinators();
-    coordinators.get(pathOf(name));
+    coordinators.get(TABLE.pathOf(name));
     // A pipe can be read only once, and a file may be rewritten. Every try sends the same.
     Path copy = Files.createTempFile("insitu-table", null);
     copy.toFile().deleteOnExit();
     try (InputStream rows = Lines.bytesOf(file);
         OutputStream out = Files.newOutputStream(copy)) {
       rows.transferTo(out);
-      JsonNode answer = coordinators.upload(pathOf(name), query, copy);
+      JsonNode answer = coordinators.upload(TABLE.pathOf(name), query, copy);
       answer.path("notes").forEach(note -> output.note(note.asText()));
       if (answer.get("version").asLong() == 0 && !mayEmpty) {
         throw new IllegalArgumentException(
             file + " has no rows; if the table is to be empty, add --empty");
       }
-      ListsCommand.printChange(output, answer);
+      ListKind.printChange(output, answer);
     } finally {
       Files.delete(copy);
     }
@@ -95,7 +93,7 @@ public final class TablesCommand {
           @Nullable Map<String, String> values)
       throws IOException, InterruptedException {
     String row = Output.JSON.writeValueAsString(values == null ? Map.of() : values);
-    ListsCommand.printChange(output, target.coordinators().change("PUT", pathOf(name, key), row));
+    ListKind.printChange(output, target.coordinators().change("PUT", TABLE.pathOf(name, key), row));
   }
 
   @Command(description = "Removes rows.")
@@ -107,7 +105,7 @@ public final class TablesCommand {
       throws IOException, InterruptedException {
     Nodes coordinators = target.coordinators();
     for (String key : keys) {
-      ListsCommand.printChange(output, coordinators.change("DELETE", pathOf(name, key), ""));
+      ListKind.printChange(output, coordinators.change("DELETE", TABLE.pathOf(name, key), ""));
     }
   }
 
@@ -136,26 +134,22 @@ public final class TablesCommand {
     }
     Nodes nodes = target.nodesOf(site);
     if (name == null) {
-      JsonNode answer = nodes.get(PATH);
-      output.result(
-          answer,
-          () ->
-              ListsCommand.printLists(
-                  output, "TABLE", answer.get("tables").valueStream().toList()));
+      TABLE.printOverview(nodes, output);
     } else if (key != null) {
-      JsonNode answer = nodes.get(pathOf(name, key));
+      JsonNode answer = nodes.get(TABLE.pathOf(name, key));
       output.result(answer, () -> printRows(output, List.of(answer.get("row"))));
     } else if (allRows) {
-      printAllRows(nodes, output, name);
+      // As JSON lines, which no spreadsheet takes for formulas, and which keep missing values apart.
+      TABLE.printAllItems(nodes, output, name, JsonNode::toString);
     } else {
-      JsonNode answer = nodes.get(pathOf(name) + "?limit=" + SHOWN_ROWS);
+      JsonNode answer = TABLE.firstPage(nodes, name);
       output.result(answer, () -> printTable(output, answer));
     }
   }
 
   public static JsonNode declare(Nodes coordinators, TableSchema table)
       throws IOException, InterruptedException {
-    return coordinators.change("PUT", pathOf(table.name()), table.text());
+    return coordinators.change("PUT", TABLE.pathOf(table.name()), table.text());
   }
 
   /** Declares the tables that a file's rules name, unless the cluster has all of their columns. */
@@ -171,16 +165,8 @@ public final class TablesCommand {
     }
   }
 
-  private static String pathOf(String name) {
-    return PATH + "/" + Nodes.segment(name);
-  }
-
-  private static String pathOf(String name, String key) {
-    return pathOf(name) + "/" + Nodes.segment(key);
-  }
-
   private static void printTable(Output output, JsonNode table) {
-    ListsCommand.printLists(output, "TABLE", List.of(table));
+    TABLE.printStatuses(output, List.of(table));
     output.line("");
     output.line(table.get("text").asText());
     if (!table.get("rows").isEmpty()) {
@@ -200,23 +186,5 @@ public final class TablesCommand {
             lines.add(
                 row.valueStream().map(value -> value.isNull() ? "-" : value.asText()).toList()));
     output.table(lines);
-  }
-
-  /**
-   * As JSON lines, which no spreadsheet takes for formulas, and which keep missing values apart.
-   */
-  private static void printAllRows(Nodes nodes, Output output, String name)
-      throws IOException, InterruptedException {
-    Set<JsonNode> versions = new HashSet<>();
-    for (String after = ""; after != null && !output.isClosed(); ) {
-      JsonNode page = nodes.get(pathOf(name) + "?limit=" + PAGE_ROWS + after);
-      versions.add(page.get("version"));
-      output.results(page.get("rows"), JsonNode::toString);
-      after = page.has("next") ? "&after=" + Nodes.segment(page.get("next").asText()) : null;
-    }
-    if (versions.size() > 1) {
-      output.note(
-          "warning: the table changed while it was read, so these rows are of several versions");
-    }
   }
 }

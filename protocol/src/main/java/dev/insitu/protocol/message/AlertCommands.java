@@ -111,111 +111,31 @@ public interface AlertCommands {
     }
 
     public Alert withSummary(@Nullable AlertSummary other) {
-      return new Alert(
-          revision,
-          rule,
-          version,
-          stream,
-          key,
-          endMs,
-          probability,
-          asOfMs,
-          raisedAtMs,
-          unheard,
-          evidence,
-          seats,
-          other,
-          action);
+      return with(probability, unheard, evidence, seats, other, action);
     }
 
     public Alert withAction(@Nullable ActionOutcome outcome) {
-      return new Alert(
-          revision,
-          rule,
-          version,
-          stream,
-          key,
-          endMs,
-          probability,
-          asOfMs,
-          raisedAtMs,
-          unheard,
-          evidence,
-          seats,
-          summary,
-          outcome);
+      return with(probability, unheard, evidence, seats, summary, outcome);
     }
 
     public Alert withUnheard(List<String> sites) {
-      return new Alert(
-          revision,
-          rule,
-          version,
-          stream,
-          key,
-          endMs,
-          probability,
-          asOfMs,
-          raisedAtMs,
-          sites,
-          evidence,
-          seats,
-          summary,
-          action);
+      return with(probability, sites, evidence, seats, summary, action);
     }
 
     public Alert withProbability(double other) {
-      return new Alert(
-          revision,
-          rule,
-          version,
-          stream,
-          key,
-          endMs,
-          other,
-          asOfMs,
-          raisedAtMs,
-          unheard,
-          evidence,
-          seats,
-          summary,
-          action);
+      return with(other, unheard, evidence, seats, summary, action);
     }
 
     public Alert withEvidence(List<Exhibit> exhibits) {
-      return new Alert(
-          revision,
-          rule,
-          version,
-          stream,
-          key,
-          endMs,
-          probability,
-          asOfMs,
-          raisedAtMs,
-          unheard,
-          exhibits,
-          seats,
-          summary,
-          action);
+      return with(probability, unheard, exhibits, seats, summary, action);
     }
 
     public Alert withSeats(int known) {
-      return new Alert(
-          revision,
-          rule,
-          version,
-          stream,
-          key,
-          endMs,
-          probability,
-          asOfMs,
-          raisedAtMs,
-          unheard,
-          evidence,
-          known,
-          summary,
-          action);
+      return with(probability, unheard, evidence, known, summary, action);
+    }
+
+    private Alert with(double probability, List<String> unheard, List<Exhibit> evidence, int seats, @Nullable AlertSummary summary, @Nullable ActionOutcome action) {
+      return new Alert(revision, rule, version, stream, key, endMs, probability, asOfMs, raisedAtMs, unheard, evidence, seats, summary, action);
     }
   }
 

@@ -1,0 +1,36 @@
+package dev.insitu.api.routes;
+
+import dev.insitu.api.http.Request;
+import dev.insitu.api.http.Route;
+import java.nio.file.Path;
+import java.util.OptionalLong;
+
+/** Takes the file of a list or of a table. */
+abstract class ListUpload implements Route.FileHandler {
+  private static final long MOST_BYTES = 1L << 30;
+  private static final String SEEN = "Seen-Changed-At";
+
+  private final CoordinatorApi api;
+
+  ListUpload(CoordinatorApi api) {
+    this.api = api;
+  }
+
+  @Override
+  public final long mostBytes() {
+    return MOST_BYTES;
+  }
+
+  @Override
+  public final Path newFile() {
+    return api.lists().newUploadFile();
+  }
+
+  static long changedMs(Request upload) {
+    return Math.max(1, upload.time("changed_at", Long.MAX_VALUE));
+  }
+
+  static OptionalLong seenMs(Request upload) {
+    return upload.header(SEEN).stream().mapToLong(it -> Request.number(SEEN, it)).findAny();
+  }
+}
