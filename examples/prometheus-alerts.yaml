@@ -125,7 +125,7 @@ groups:
         expr: time() - max by (rule) (insitu_rule_hindered_timestamp_seconds) < 600
         labels: {severity: page}
         annotations:
-          summary: "Alerts of {{ $labels.rule }} have not added their keys to its list. 'insitu rules show' says why."
+          summary: "Alerts of {{ $labels.rule }} have not added their keys to its list. 'insitu rules list' says why."
 
       - alert: InsituSiteFull
         expr: insitu_site_full == 1

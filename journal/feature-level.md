@@ -84,3 +84,8 @@ That shows no difference, but is too little to clear the upgrade. Nothing was fi
 - That a further RocksDB table is harmless until it is used. It is created at the start, and 0.1.0 can't open a store that has it.
 - That -1 is no catalog's version. No real one has it, but the codec's property test drew it. The codec now writes the marker for that version too.
 - That the silence of a node of 0.1.0 about its build could be told from an answer that an old coordinator had passed on by looking at all coordinators. That showed every old member as unknown while any coordinator was old. Whoever hears the node itself now fills the build in.
+
+## A rolling restart under load
+By hand, all 12 processes of a local cluster of three sites were restarted in turn while `insitu bench`
+sent 300 events a second to each site. That took 51 s on four cores. Of 78,204 events and 403 alerts
+none broke a promise; the slowest alert took 1,366 ms, and the slowest acknowledgement 714 ms.

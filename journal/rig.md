@@ -84,3 +84,11 @@ That gave 4,497 of 4,507 bytes, and nothing to that rule. With four rules it too
 In a silence of over 20 minutes, the simulator lets cluster time leap. Monotonic clocks must not, or every coordinator would believe that it had paused, and load its shards anew.
 At first each clock took the leap for lost time, and its pings raised the upkeep 2.5 times. On 145 minutes with two silences, the 110 alerts are now the same to the byte, and the run takes 20 s in place of 44.
 Upkeep is 0.5% lower. Records are 3% lower, nearly all in the minute after the longer silence, probably as claims are swept a few at each beat.
+
+## Two long runs
+| run, with `--lose 2=s7` | cores | result |
+| --- | --- | --- |
+| `--cores 1 --sites 100 --history 0 --storm-at 0 --seconds 1800 --hot-at 900 --site-java-option=-Xmx8g --site-java-option=-Xms8g` | 4 | Every promise held. The slowest of 7,224 alerts took 1,259 ms. |
+| `--history 400 --history-speed 5 --halve 15=135 --seconds 205` | 8 | No site was named. Alerts took up to 2.7 s on half of the cores, and none was late after their return. The run failed all the same: the pending list took 2.2 s meanwhile, and nine alerts were late while the sites still caught up with the history. |
+
+Each is one run on virtual AMD EPYC cores.
