@@ -176,7 +176,7 @@ final class ListRoutes {
     }
   }
 
-  private final class Upload extends ListUpload {
+  private final class Upload extends ListFileHandler {
     Upload() {
  super(coordinator);
  }

@@ -182,7 +182,7 @@ final class TableRoutes {
     return request.parameter(parameter).map(all -> List.of(all.split(",", -1))).orElse(List.of());
   }
 
-  private final class Upload extends ListUpload {
+  private final class Upload extends ListFileHandler {
     Upload() {
  super(coordinator);
  }

@@ -6,13 +6,13 @@ import java.nio.file.Path;
 import java.util.OptionalLong;
 
 /** Takes the file of a list or of a table. */
-abstract class ListUpload implements Route.FileHandler {
+abstract class ListFileHandler implements Route.FileHandler {
   private static final long MOST_BYTES = 1L << 30;
   private static final String SEEN = "Seen-Changed-At";
 
   private final CoordinatorApi api;
 
-  ListUpload(CoordinatorApi api) {
+  ListFileHandler(CoordinatorApi api) {
     this.api = api;
   }
 
