@@ -2,27 +2,20 @@ package dev.insitu.benchmarks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.sun.management.ThreadMXBean;
 import dev.insitu.host.Folders;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
 import dev.insitu.ingest.RowNotes;
-import dev.insitu.lab.traffic.CarrierRules;
 import dev.insitu.lab.traffic.Scenario;
 import dev.insitu.lab.traffic.Traffic;
-import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
-import dev.insitu.protocol.catalog.Plan;
-import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Lateness;
-import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
@@ -66,13 +59,8 @@ import picocli.CommandLine.Option;
  */
 @CommandLine.Command(name = "soak", mixinStandardHelpOptions = true, showDefaultValues = true)
 public final class Soak implements Network, Callable<Integer> {
-  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
-
   /** Until then, the compiler has more to do with the length of a task than the site has. */
   private static final long WARM_MS = 60_000;
-
-  private static final String LONG_RULE =
-      "CREATE RULE month ON calls PARTITION BY caller WITHIN %d DAYS WHERE %s HAVING SUM(duration) > 100000000 QUIET 1 DAY;";
 
   private static final long INDEX_BYTES = Runtime.getRuntime().maxMemory() / 4;
 
@@ -115,20 +103,7 @@ public final class Soak implements Network, Callable<Integer> {
       description = "${COMPLETION-CANDIDATES}. Some batches then come again at the end.")
   private Flood.Ids ids = Flood.Ids.NONE;
 
-  @Option(names = "--rules", description = "So many random rules instead of the examples.")
-  private int randomRules;
-
-  @Option(
-      names = "--days",
-      description =
-          "Adds a rule of so many days, fills its window first, and retunes it at the end.")
-  private int days = -1;
-
-  @Option(names = "--where", description = "What that rule reads.")
-  private String where = "duration > 737";
-
-  @Option(names = "--late", description = "The stream's lateness in hours.")
-  private int lateHours = 1;
+  @CommandLine.Mixin private SoakRules rules = new SoakRules();
 
   @Option(
       names = "--backlog",
@@ -136,12 +111,6 @@ public final class Soak implements Network, Callable<Integer> {
           "At the end, the senders fail for so many minutes, and then send those at ten times the"
               + " rate beside the live events.")
   private int backlogMinutes;
-
-  @Option(
-      names = "--lookup",
-      description =
-          "Adds a rule with this WHERE and HAVING, and a table subs of 10 million rows that has every caller.")
-  private String lookup = "";
 
   private final Queue<byte[]> log = new ArrayDeque<>();
   private final Meter parsing = new Meter();
@@ -152,30 +121,6 @@ public final class Soak implements Network, Callable<Integer> {
   private long trimIndex;
   private long startMs;
   private long statements;
-
-  /** The processor time and the allocation of some tasks. */
-  private static final class Meter {
-    long nanos;
-    long bytes;
-    long longestNanos;
-
-    void time(Runnable task) {
-      long startNanos = THREADS.getCurrentThreadCpuTime();
-      bytes -= THREADS.getCurrentThreadAllocatedBytes();
-      task.run();
-      bytes += THREADS.getCurrentThreadAllocatedBytes();
-      long took = THREADS.getCurrentThreadCpuTime() - startNanos;
-      nanos += took;
-      longestNanos = Math.max(longestNanos, took);
-    }
-
-    String take(long events) {
-      String text = "%d ns and %d B".formatted(nanos / events, bytes / events);
-      nanos = 0;
-      bytes = 0;
-      return text;
-    }
-  }
 
   public static void main(String[] arguments) {
     System.exit(
@@ -190,7 +135,7 @@ public final class Soak implements Network, Callable<Integer> {
               .with(new Schema.Column(ids.field, Schema.Type.TEXT))
               .withUnique(List.of(ids.field));
     }
-    stream = stream.withLateness(Lateness.of(lateHours * Time.LATEST_MS));
+    stream = stream.withLateness(Lateness.of(rules.lateHours * Time.LATEST_MS));
     Path folder = Files.createTempDirectory("soak");
     Path file = Files.createTempFile("soak", ".log");
     long pageBytes = Runtime.getRuntime().maxMemory() / 16;
@@ -216,10 +161,10 @@ public final class Soak implements Network, Callable<Integer> {
         var idPages = new ScratchPages(folder.resolve("ids"), ID_PAGE_BYTES);
         var archives = new ArchiveStore(archive);
         var in = new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
-      if (days >= 0 || lateHours > 1) {
-        long startNanos = THREADS.getCurrentThreadCpuTime();
+      if (rules.days >= 0 || rules.lateHours > 1) {
+        long startNanos = Meter.threadNanos();
         archives.loadCopy(copy);
-        core.nanos += THREADS.getCurrentThreadCpuTime() - startNanos;
+        core.nanos += Meter.threadNanos() - startNanos;
       }
       replay(site(pages, idPages, archives), in);
     }
@@ -251,46 +196,8 @@ public final class Soak implements Network, Callable<Integer> {
     return site;
   }
 
-  private Message.Catalog catalog() throws IOException {
-    Script script =
-        randomRules > 0
-            ? new Script(List.of(Traffic.CALLS), CarrierRules.of(1, randomRules))
-            : Script.parse(Files.readString(Path.of("examples/rules.sql")));
-    List<Rule> rules = new ArrayList<>(script.rules());
-    if (!lookup.isEmpty()) {
-      String text = "CREATE RULE looks_up ON calls PARTITION BY caller WITHIN 10 MINUTES " + lookup;
-      rules.add(Script.parseRule(text, List.of(stream), List.of(SampleTable.SUBS)));
-    }
-    List<Schema> streams = new Script(List.of(stream), rules).catalogStreams();
-    List<LaneSpec> lanes = new ArrayList<>();
-    for (List<Rule> group : Lane.group(rules)) {
-      List<Rule> onStream =
-          group.stream().map(rule -> Script.parseRule(rule.text(), streams)).toList();
-      lanes.add(
-          LaneSpec.of(lanes.size(), Plan.ADAPTIVE, group)
-              .keeping(
-                  lateHours == 1
-                      ? null
-                      : new LaneSpec.Keep(Selection.textOfAll(onStream), Time.MIN_TIME)));
-    }
-    if (days >= 0) {
-      List<Rule> month = List.of(Script.parseRule(longRule(), script.streams()));
-      lanes.add(
-          LaneSpec.of(lanes.size(), Plan.ADAPTIVE, month)
-              .keeping(new LaneSpec.Keep(longRule(), Time.MIN_TIME)));
-    }
-    Message.Catalog catalog = new Message.Catalog(1, 0, streams, lanes);
-    return lookup.isEmpty()
-        ? catalog
-        : catalog.with(
-            catalog.extras().toBuilder()
-                .setLevel(FeatureLevel.NEWEST.number())
-                .addFilledLists(SampleTable.SUBS.name())
-                .build());
-  }
-
   private void fillTable(Site site, DataOutputStream out) throws IOException {
-    if (lookup.isEmpty()) {
+    if (rules.lookup.isEmpty()) {
       return;
     }
     Iterator<Event> calls = Flood.calls(scenario, rate);
@@ -307,10 +214,6 @@ public final class Soak implements Network, Callable<Integer> {
     System.out.printf(
         "a row takes %s to load; longest task %d ms%n",
         core.take(10_000_000), core.longestNanos / 1_000_000);
-  }
-
-  private String longRule() {
-    return LONG_RULE.formatted(Math.max(1, days), where);
   }
 
   /** Gives the long rule a second version, and times its way through the archive. */
@@ -349,7 +252,7 @@ public final class Soak implements Network, Callable<Integer> {
     site.onLeadership(true);
     site.poll(1);
     applyAll(site, out);
-    site.receive("c0", catalog());
+    site.receive("c0", rules.catalog(stream));
     applyAll(site, out);
     site.receive(
         "c0", new Message.Subscribe(Message.Subscribe.Action.TRY, 0, Message.Subscribe.LATEST));
@@ -399,7 +302,7 @@ public final class Soak implements Network, Callable<Integer> {
     if (!toRepeat.isEmpty()) {
       repeat(site, startMs + nowMs, out);
     }
-    if (days >= 0) {
+    if (rules.days >= 0) {
       retune(site, startMs + nowMs, out);
     }
   }
@@ -472,16 +375,16 @@ public final class Soak implements Network, Callable<Integer> {
    * Saves only the calls that the long rule reads, ten minutes of them in each beat that it plays.
    */
   private void fillArchive(Site site, DataOutputStream out) throws IOException {
-    if (days <= 0) {
+    if (rules.days <= 0) {
       return;
     }
-    Evaluator month = Evaluator.of(Script.parseRule(longRule(), List.of(Traffic.CALLS)));
+    Evaluator month = Evaluator.of(Script.parseRule(rules.longRule(), List.of(Traffic.CALLS)));
     Iterator<Event> calls = Flood.calls(scenario, rate);
     List<Event> sample = Stream.generate(calls::next).limit(60L * rate).toList();
     List<Event> relevant = sample.stream().filter(month::isRelevant).toList();
     SplittableRandom random = new SplittableRandom(1);
     site.limitIndexes(Long.MAX_VALUE);
-    for (startMs = 600_000; startMs <= 86_400_000L * days; startMs += 600_000) {
+    for (startMs = 600_000; startMs <= 86_400_000L * rules.days; startMs += 600_000) {
       List<Event> events = new ArrayList<>();
       for (int left = 10 * relevant.size(); left > 0; left--) {
         List<Value> values =

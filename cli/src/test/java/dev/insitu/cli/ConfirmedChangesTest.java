@@ -6,9 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
-import dev.insitu.lab.cluster.ClusterSpec;
-import dev.insitu.lab.cluster.LocalCluster;
-import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import java.io.BufferedReader;
 import java.io.IOException;

@@ -9,9 +9,6 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.Route;
 import com.microsoft.playwright.options.BoundingBox;
 import dev.insitu.cli.client.Nodes;
-import dev.insitu.lab.cluster.ClusterSpec;
-import dev.insitu.lab.cluster.LocalCluster;
-import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -553,8 +550,8 @@ class ConsoleMishapsTest {
   }
 
   private static Page newTab() throws IOException {
- return browser.newTab(cluster.processes().token());
- }
+    return browser.newTab(cluster.processes().token());
+  }
 
   private void open(String place) {
     page.navigate(browser.address + "/#" + place);

@@ -29,7 +29,8 @@ class FirstRuleTest {
     assertThat(due.get("key").asText()).isEqualTo("4111-0002");
 
     Path folder = root.resolve("cluster");
-    Run up = Run.insitu("cluster", "up", "--dir", folder, "--sites", "zagreb,split", "--rules", rules);
+    Run up =
+        Run.insitu("cluster", "up", "--dir", folder, "--sites", "zagreb,split", "--rules", rules);
     assertThat(up.exitCode()).as(up.err()).isZero();
     try (LocalCluster processes = LocalCluster.at(folder)) {
       TestCluster cluster = new TestCluster(folder, processes);

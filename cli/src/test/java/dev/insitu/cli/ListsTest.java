@@ -9,19 +9,11 @@ import com.microsoft.playwright.Page;
 import com.microsoft.playwright.assertions.LocatorAssertions;
 import com.microsoft.playwright.assertions.PlaywrightAssertions;
 import dev.insitu.host.Folders;
-import dev.insitu.lab.cluster.ClusterSpec;
-import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
-import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -139,7 +131,8 @@ class ListsTest {
     cluster.assertRefused("PUT", "/v1/lists/9lives", "+1", 400, "name");
     cluster.assertRefused("PUT", "/v1/lists/hot/", "", 400, "empty");
     cluster.assertRefused("PUT", "/v1/lists/hott/+1", "", 404, "no list named hott");
-    cluster.assertRefused("PUT", "/v1/lists/hot/+1", "{\"expires_at\": 1799000000}", 400, "in the past");
+    cluster.assertRefused(
+        "PUT", "/v1/lists/hot/+1", "{\"expires_at\": 1799000000}", 400, "in the past");
     cluster.assertRefused("PUT", "/v1/lists/hot/+1", "{\"expiry\": 5}", 400, "no field 'expiry'");
     cluster.assertRefused("PUT", "/v1/lists/hot/+1", "because", 400, "JSON object");
     cluster.assertRefused("DELETE", "/v1/lists/hot/+1", "", 404, "no such entry");
@@ -258,7 +251,9 @@ class ListsTest {
     call("s0", "restored", "+8");
     call("s1", "restored", "+8");
     TestCluster.await(() -> cluster.alertedKeys("hot_calls").contains("restored"));
-    assertThat(cluster.alertedKeys("hot_calls")).contains("restored").doesNotContain("away", "missed");
+    assertThat(cluster.alertedKeys("hot_calls"))
+        .contains("restored")
+        .doesNotContain("away", "missed");
 
     awaitSites("trusted");
     assertThat(entries("trusted")).containsExactly("friend", "guest", "missed");
@@ -322,7 +317,8 @@ class ListsTest {
   }
 
   private static void call(String site, String caller, String callee) throws Exception {
-    new Caller(cluster.processes().token(), cluster.nodes(site).stream().map(LocalNode::url).toList())
+    new Caller(
+            cluster.processes().token(), cluster.nodes(site).stream().map(LocalNode::url).toList())
         .save("{\"caller\": \"%s\", \"callee\": \"%s\"}".formatted(caller, callee));
   }
 

@@ -3,19 +3,10 @@ package dev.insitu.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.host.Folders;
-import dev.insitu.lab.cluster.ClusterSpec;
-import dev.insitu.lab.cluster.LocalCluster;
 import dev.insitu.lab.cluster.LocalNode;
-import dev.insitu.protocol.catalog.Plan;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.Objects;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -151,7 +142,8 @@ class TablesTest {
         "msisdn,cap\n" + many + "+75,6\n",
         400,
         "line 200002: an earlier row");
-    cluster.assertRefused("PUT", "/v1/tables/subs", "msisdn,cap\n3.85911E+11,5\n", 400, "has rounded");
+    cluster.assertRefused(
+        "PUT", "/v1/tables/subs", "msisdn,cap\n3.85911E+11,5\n", 400, "has rounded");
     cluster.assertRefused("PUT", "/v1/tables/subs", "msisdn,limit\n+1,5\n", 400, "no column 'cap'");
     cluster.assertRefused("PUT", "/v1/tables/subs", "msisdn,cap\n", 400, "tables put --empty");
     cluster.assertRefused("PUT", "/v1/tables/sub", "msisdn,cap\n+1,5\n", 404, "only rates, subs");
@@ -214,7 +206,8 @@ class TablesTest {
   }
 
   private static void call(String site, String caller, String callee, int charge) throws Exception {
-    new Caller(cluster.processes().token(), cluster.nodes(site).stream().map(LocalNode::url).toList())
+    new Caller(
+            cluster.processes().token(), cluster.nodes(site).stream().map(LocalNode::url).toList())
         .save(
             "{\"caller\": \"%s\", \"callee\": \"%s\", \"charge\": %d}"
                 .formatted(caller, callee, charge));

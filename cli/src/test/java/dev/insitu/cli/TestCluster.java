@@ -36,7 +36,8 @@ record TestCluster(Path folder, LocalCluster processes) {
   /** With these rules instead. They and the cluster's own folder lie under the root. */
   static TestCluster up(Path root, int sites, String rules) throws IOException {
     Path folder = root.resolve("cluster");
-    ClusterSpec shape = new ClusterSpec(sites, Files.writeString(root.resolve("rules.sql"), rules), Plan.ADAPTIVE);
+    ClusterSpec shape =
+        new ClusterSpec(sites, Files.writeString(root.resolve("rules.sql"), rules), Plan.ADAPTIVE);
     return new TestCluster(folder, LocalCluster.up(folder, shape, System.err::println));
   }
 
@@ -51,8 +52,7 @@ record TestCluster(Path folder, LocalCluster processes) {
   }
 
   Nodes coordinators() throws IOException {
-    List<String> urls =
-        nodes(null).stream().map(LocalNode::url).toList();
+    List<String> urls = nodes(null).stream().map(LocalNode::url).toList();
     return new Nodes(urls, processes.token(), null);
   }
 
@@ -89,8 +89,8 @@ record TestCluster(Path folder, LocalCluster processes) {
     assertThat(alertedKeys(rule)).containsExactly(keys);
   }
 
-  void assertRefused(
-      String method, String path, String body, int status, String detail) throws Exception {
+  void assertRefused(String method, String path, String body, int status, String detail)
+      throws Exception {
     HttpResponse<String> answer =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)

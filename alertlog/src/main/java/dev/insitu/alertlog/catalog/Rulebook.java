@@ -419,7 +419,7 @@ public final class Rulebook {
     }
     if (merges) {
       recoveredThroughMs = Math.max(recoveredThroughMs, lost.changedMs());
-      rules.rebaseOnto(merge, leastVersion, wasEmptied);
+      new RuleRebase(rules, history, lanes, this::parse).onto(merge, leastVersion, wasEmptied);
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }

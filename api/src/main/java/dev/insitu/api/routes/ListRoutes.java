@@ -62,7 +62,8 @@ final class ListRoutes {
                       json.writeArrayFieldStart(ofTables ? "tables" : "lists");
                       List<TableSchema> tables = coordinator.tableSchemas();
                       for (ListsApi.Status list : lists) {
-                        Optional<TableSchema> table = TableSchema.named(list.head().getName(), tables);
+                        Optional<TableSchema> table =
+                            TableSchema.named(list.head().getName(), tables);
                         if (table.isPresent() == ofTables) {
                           json.writeStartObject();
                           write(json, list, table.orElse(null));
@@ -148,7 +149,8 @@ final class ListRoutes {
     }
   }
 
-  static void write(JsonGenerator json, ListsApi.Status status, @Nullable TableSchema table) throws IOException {
+  static void write(JsonGenerator json, ListsApi.Status status, @Nullable TableSchema table)
+      throws IOException {
     write(json, status);
     if (table != null) {
       json.writeStringField("text", table.text());
@@ -178,8 +180,8 @@ final class ListRoutes {
 
   private final class Upload extends ListFileHandler {
     Upload() {
- super(coordinator);
- }
+      super(coordinator);
+    }
 
     @Override
     public CompletableFuture<Reply> handle(Request request, Path body) {

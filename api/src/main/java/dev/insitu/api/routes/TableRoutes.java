@@ -184,8 +184,8 @@ final class TableRoutes {
 
   private final class Upload extends ListFileHandler {
     Upload() {
- super(coordinator);
- }
+      super(coordinator);
+    }
 
     @Override
     public CompletableFuture<Reply> handle(Request request, Path body) {
@@ -220,7 +220,9 @@ final class TableRoutes {
               status ->
                   withTable(
                       request,
-                      now -> completedFuture(Reply.json(json -> ListRoutes.write(json, status, now)))));
+                      now ->
+                          completedFuture(
+                              Reply.json(json -> ListRoutes.write(json, status, now)))));
     }
 
     private CompletableFuture<Reply> replace(Request request, Path body) {

@@ -56,7 +56,8 @@ final class ClusterUpCommand implements Callable<Integer> {
     ClusterSpec spec =
         new ClusterSpec(
             sites.matches("-?[0-9]{1,9}")
- ? ClusterSpec.numbered(Integer.parseInt(sites)) : List.of(sites.split(",", -1)),
+                ? ClusterSpec.numbered(Integer.parseInt(sites))
+                : List.of(sites.split(",", -1)),
             rules.checked(),
             plan,
             coordinators,

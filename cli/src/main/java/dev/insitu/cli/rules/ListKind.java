@@ -12,7 +12,9 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 
-/** What the commands for lists and for tables share. A table is a list whose entries have values. */
+/**
+ * What the commands for lists and for tables share. A table is a list whose entries have values.
+ */
 enum ListKind {
   LIST("lists", "entries"),
   TABLE("tables", "rows");

@@ -16,11 +16,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
-import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -53,7 +50,9 @@ public final class ListsCommand {
           target
               .coordinators()
               .upload(
-                  LIST.pathOf(name), lines == 0 ? Query.NONE.with("empty", true) : Query.NONE, checked));
+                  LIST.pathOf(name),
+                  lines == 0 ? Query.NONE.with("empty", true) : Query.NONE,
+                  checked));
     } finally {
       Files.delete(checked);
     }
@@ -130,7 +129,8 @@ public final class ListsCommand {
       body.withArrayProperty("add").add(notes(reason, life).put("entry", entry));
     }
     body.set("remove", Output.JSON.valueToTree(removed));
-    ListKind.printChange(output, target.coordinators().change("PATCH", LIST.pathOf(name), body.toString()));
+    ListKind.printChange(
+        output, target.coordinators().change("PATCH", LIST.pathOf(name), body.toString()));
   }
 
   private static ObjectNode notes(@Nullable String reason, @Nullable String life) {
@@ -170,8 +170,7 @@ public final class ListsCommand {
     if (name == null) {
       LIST.printOverview(nodes, output);
     } else if (entry != null) {
-      JsonNode answer =
-          nodes.get(LIST.pathOf(name, entry) + (prefix ? "?prefix=true" : ""));
+      JsonNode answer = nodes.get(LIST.pathOf(name, entry) + (prefix ? "?prefix=true" : ""));
       output.result(
           answer,
           () -> {
@@ -212,8 +211,7 @@ public final class ListsCommand {
     }
     Nodes coordinators = target.coordinators();
     for (String entry : entries) {
-      ListKind.printChange(
-          output, coordinators.change(method, LIST.pathOf(name, entry), body));
+      ListKind.printChange(output, coordinators.change(method, LIST.pathOf(name, entry), body));
     }
   }
 
@@ -253,5 +251,4 @@ public final class ListsCommand {
                     entry.path("reason").asText())));
     output.table(rows);
   }
-
 }

@@ -18,10 +18,8 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -139,7 +137,8 @@ public final class TablesCommand {
       JsonNode answer = nodes.get(TABLE.pathOf(name, key));
       output.result(answer, () -> printRows(output, List.of(answer.get("row"))));
     } else if (allRows) {
-      // As JSON lines, which no spreadsheet takes for formulas, and which keep missing values apart.
+      // As JSON lines, which no spreadsheet takes for formulas, and which keep missing values
+      // apart.
       TABLE.printAllItems(nodes, output, name, JsonNode::toString);
     } else {
       JsonNode answer = TABLE.firstPage(nodes, name);

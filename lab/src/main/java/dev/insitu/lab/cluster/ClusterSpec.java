@@ -46,7 +46,8 @@ public record ClusterSpec(
               .formatted(name));
       require(
           !LOCATIONS.contains(name) && siteNames.indexOf(name) == siteNames.lastIndexOf(name),
-          "'%s' names another site, or one of the coordinators' locations %s".formatted(name, LOCATIONS));
+          "'%s' names another site, or one of the coordinators' locations %s"
+              .formatted(name, LOCATIONS));
     }
     require(coordinators >= 1 && coordinators <= 99, "there are from 1 to 99 coordinators");
     require(beatMs >= 10 && beatMs <= 10_000, "a beat lasts from 10 to 10000 ms");

@@ -134,8 +134,28 @@ public interface AlertCommands {
       return with(probability, unheard, evidence, known, summary, action);
     }
 
-    private Alert with(double probability, List<String> unheard, List<Exhibit> evidence, int seats, @Nullable AlertSummary summary, @Nullable ActionOutcome action) {
-      return new Alert(revision, rule, version, stream, key, endMs, probability, asOfMs, raisedAtMs, unheard, evidence, seats, summary, action);
+    private Alert with(
+        double probability,
+        List<String> unheard,
+        List<Exhibit> evidence,
+        int seats,
+        @Nullable AlertSummary summary,
+        @Nullable ActionOutcome action) {
+      return new Alert(
+          revision,
+          rule,
+          version,
+          stream,
+          key,
+          endMs,
+          probability,
+          asOfMs,
+          raisedAtMs,
+          unheard,
+          evidence,
+          seats,
+          summary,
+          action);
     }
   }
 

@@ -85,6 +85,8 @@ final class CoordinatorService implements CoordinatorApi {
   private final Coordinator coordinator;
   private final CoordinatorMonitor monitor;
   private final TableMemory tables;
+  private final CatalogLog catalogLog;
+  private final StreamChanges streamChanges;
   private final RuleChanges ruleChanges;
   private final ListService lists;
   private final BackupService backups;
@@ -123,7 +125,9 @@ final class CoordinatorService implements CoordinatorApi {
     tokens = new TokenService(runtime, logService.state(), changes);
     connectors =
         new ConnectorService(runtime, logService.state(), changes, this, logService::progressOf);
-    ruleChanges = new RuleChanges(runtime, this::alertLog, changes);
+    catalogLog = new CatalogLog(runtime, this::alertLog, changes);
+    streamChanges = new StreamChanges(runtime, catalogLog);
+    ruleChanges = new RuleChanges(runtime, catalogLog);
     lists = new ListService(runtime, this::alertLog, changes);
     backups = new BackupService(runtime, logService, audit);
     cases = new CaseService(runtime, logService.state(), audit, changes, lists);
@@ -419,7 +423,7 @@ final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public CompletableFuture<Schema> putStream(Schema stream, ChangeRequest request) {
-    return ruleChanges.put(stream, request);
+    return streamChanges.put(stream, request);
   }
 
   @Override
@@ -435,7 +439,7 @@ final class CoordinatorService implements CoordinatorApi {
 
   @Override
   public CompletableFuture<?> raiseFeatureLevel(FeatureLevel level, ChangeRequest request) {
-    return ruleChanges.raise(level, request);
+    return catalogLog.raise(level, request);
   }
 
   @Override

@@ -3,37 +3,23 @@ package dev.insitu.server.coordinator;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
-import dev.insitu.alertlog.catalog.CapturedWords;
-import dev.insitu.alertlog.catalog.LatenessChange;
 import dev.insitu.alertlog.catalog.NamedRule;
 import dev.insitu.alertlog.catalog.PreparationLimit;
 import dev.insitu.alertlog.catalog.RuleSet;
 import dev.insitu.alertlog.catalog.RuleVersion;
-import dev.insitu.alertlog.catalog.StreamLimit;
-import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Precondition;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
-import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.CoordinatorApi.Asked;
 import dev.insitu.api.routes.CoordinatorApi.Deletion;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
-import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.ChangeReceipt;
 import dev.insitu.protocol.proto.ChangeRule;
 import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Shadow;
-import dev.insitu.server.change.Change;
-import dev.insitu.server.change.ChangeService;
-import dev.insitu.server.change.ChangeTry;
 import dev.insitu.server.runtime.NodeRuntime;
-import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -41,9 +27,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/**
- * Puts clients' changes of streams and rules into the coordinators' log. Safe for concurrent use.
- */
+/** Checks and logs clients' changes of rules. Safe for concurrent use. */
 final class RuleChanges {
   /** Lets reachable sites hear of a change before it takes effect. */
   private static final long NOTICE_MS = Time.NOTICE_MS;
@@ -56,22 +40,16 @@ final class RuleChanges {
   private static final String TOO_MANY_PREPARING =
       "the sites are still preparing many other rules, which takes at most a minute; send it again";
 
-  private static final String CROSSED =
-      "another change of this rule crossed this one, which has no effect; send it again";
-
   private static final String HELD_UP =
       "this rule was changed while the request may have been held up, so it has no effect; it is safe to send it again";
 
   private final NodeRuntime runtime;
-  private final Supplier<AlertLogStateMachine> alertLog;
-  private final ChangeService changes;
+  private final CatalogLog log;
   private final PutPacer pacer = new PutPacer();
 
-  /** The alert log is fetched on the core thread, and may be refused with a {@link Problem}. */
-  RuleChanges(NodeRuntime runtime, Supplier<AlertLogStateMachine> alertLog, ChangeService changes) {
-    this.changes = changes;
+  RuleChanges(NodeRuntime runtime, CatalogLog log) {
     this.runtime = runtime;
-    this.alertLog = alertLog;
+    this.log = log;
   }
 
   private static NamedRule find(AlertLogStateMachine alertLog, String name) {
@@ -130,10 +108,10 @@ final class RuleChanges {
   }
 
   private CompletableFuture<Integer> putNow(Rule rule, Asked asked) {
-    return readBefore(
+    return log.readBefore(
             before -> {
               Optional<ChangeReceipt> made =
-                  changes.madeBefore(asked.request(), scopeOf(rule.name()), rule.text());
+                  log.madeBefore(asked.request(), scopeOf(rule.name()), rule.text());
               if (made.isPresent()) {
                 return CompletableFuture.completedFuture(made.get().getRuleVersion());
               }
@@ -159,7 +137,7 @@ final class RuleChanges {
                       .setAtMs(put.atMs())
                       .setAskedMs(askedMs)
                       .setSeenMs(put.seenMs());
-              return append(
+              return log.append(
                       asked.request(),
                       scopeOf(rule.name()),
                       rule.text(),
@@ -167,7 +145,8 @@ final class RuleChanges {
                       actOn(rule.name(), "put", rule.text(), asked))
                   .thenCompose(
                       logged ->
-                          readAfter(logged, after -> outcome(rule, put, after.ruleSet(), asked)));
+                          log.readAfter(
+                              logged, after -> outcome(rule, put, after.ruleSet(), asked)));
             })
         .thenCompose(Function.identity());
   }
@@ -219,7 +198,7 @@ final class RuleChanges {
     if (version.isEmpty()) {
       requireRoom(after, rule, putMs);
     }
-    return version.orElseThrow(() -> Problem.conflict(CROSSED)).version();
+    return version.orElseThrow(() -> Problem.conflict(CatalogLog.CROSSED)).version();
   }
 
   private static Optional<RuleVersion> runningVersion(Rule rule, RuleSet rules) {
@@ -247,119 +226,10 @@ final class RuleChanges {
             });
   }
 
-  /**
-   * Answers once reachable sites have had time to hear, so that a sender can use the change at
-   * once.
-   */
-  CompletableFuture<Schema> put(Schema wanted, ChangeRequest request) {
-    String scope = "stream " + wanted.name();
-    return readBefore(
-            before -> {
-              if (changes.madeBefore(request, scope, wanted.text()).isEmpty()) {
-                if (!wanted.unique().isEmpty()) {
-                  FeatureGate.require(before.catalog(), FeatureLevel.V15, "streams with UNIQUE");
-                }
-                if (!wanted.lateness().isDeclaredUsual()) {
-                  FeatureGate.require(
-                      before.catalog(), FeatureLevel.V15, "streams with LATE UP TO");
-                }
-                Optional<Schema> old = Schema.named(wanted.name(), before.catalog().streams());
-                old.ifPresent(stream -> requireEvolution(stream, wanted));
-                old.flatMap(
-                        it ->
-                            LatenessChange.refusal(
-                                it, new Command.PutStream(wanted, runtime.nowMs())))
-                    .ifPresent(
-                        reason -> {
-                          throw new Problem(422, reason);
-                        });
-                requireRoom(before.catalog().streams(), wanted);
-                requireSameMeanings(before.ruleSet(), wanted);
-              }
-              return new Command.PutStream(wanted, runtime.nowMs());
-            })
-        .thenCompose(
-            put ->
-                append(
-                    request,
-                    scope,
-                    wanted.text(),
-                    put,
-                    new Act(request.by(), Act.Kind.STREAM, wanted.name(), "put", wanted.text())))
-        .thenCompose(
-            logged ->
-                readAfter(
-                    logged,
-                    after -> {
-                      requireRoom(after.catalog().streams(), wanted);
-                      Schema stream =
-                          Schema.named(wanted.name(), after.catalog().streams()).orElseThrow();
-                      // Another change may have reached the log first, and the log has then ignored
-                      // this one.
-                      if (SchemaEvolution.refusal(wanted, stream).isPresent()) {
-                        requireEvolution(stream, wanted);
-                        requireSameMeanings(after.ruleSet(), wanted);
-                      }
-                      if (stream.lateMs() != wanted.lateMs()) {
-                        throw Problem.conflict(
-                            "another change of this stream's lateness has crossed this one; send it again");
-                      }
-                      return stream;
-                    }))
-        .thenApplyAsync(
-            Function.identity(), CompletableFuture.delayedExecutor(NOTICE_MS, MILLISECONDS));
-  }
-
-  private static void requireRoom(List<Schema> streams, Schema wanted) {
-    if (!StreamLimit.hasRoom(streams, wanted)) {
-      throw Problem.tooLarge(
-          "all CREATE STREAM statements together may have at most "
-              + StreamLimit.MAX_CHARACTERS
-              + " characters");
-    }
-  }
-
-  private static void requireSameMeanings(RuleSet rules, Schema wanted) {
-    CapturedWords.refusal(rules.held(), rules.catalog().streams(), wanted)
-        .ifPresent(
-            reason -> {
-              throw new Problem(409, reason + "; choose another name").with("reason", reason);
-            });
-  }
-
-  private static void requireEvolution(Schema stream, Schema wanted) {
-    SchemaEvolution.refusal(stream, wanted)
-        .ifPresent(
-            reason -> {
-              throw new Problem(
-                      409,
-                      reason
-                          + "; a stream can only gain UNIQUE, and columns that are NULL or have a DEFAULT")
-                  .with("reason", reason)
-                  .with("current", stream.text());
-            });
-  }
-
-  CompletableFuture<?> raise(FeatureLevel level, ChangeRequest request) {
-    RaiseLevel raise =
-        RaiseLevel.newBuilder()
-            .setLevel(level.number())
-            .setFinerSums(level.allows(FeatureLevel.V15))
-            .build();
-    return append(
-            request,
-            "level",
-            level.name(),
-            new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(raise).build()),
-            new Act(request.by(), Act.Kind.CLUSTER, "level", "raise", "to " + level.number()))
-        .thenCompose(logged -> readAfter(logged, AlertLogStateMachine::catalog));
-  }
-
   CompletableFuture<Deletion> delete(String name, Asked asked) {
-    return readBefore(
+    return log.readBefore(
             before ->
-                changes
-                    .madeBefore(asked.request(), scopeOf(name), "")
+                log.madeBefore(asked.request(), scopeOf(name), "")
                     .map(made -> new Deletion(made.getRuleVersion(), made.getDeletedMs()))
                     .or(() -> earlierTry(before.ruleSet(), name, asked))
                     .map(CompletableFuture::completedFuture)
@@ -388,7 +258,7 @@ final class RuleChanges {
             .setAtMs(delete.fromMs())
             .setAskedMs(askedMs)
             .setSeenMs(delete.seenMs());
-    return append(
+    return log.append(
             asked.request(),
             scopeOf(name),
             "",
@@ -396,7 +266,7 @@ final class RuleChanges {
             actOn(name, "delete", "", asked))
         .thenCompose(
             logged ->
-                readAfter(
+                log.readAfter(
                     logged,
                     after -> {
                       if (after.ruleSet().named().containsKey(name)) {
@@ -423,7 +293,7 @@ final class RuleChanges {
   static Deletion outcome(int version, Command.DeleteRule delete, RuleSet after) {
     if (after.named().containsKey(delete.name())
         && after.isOvertaken(delete.name(), delete.askedMs())) {
-      throw Problem.conflict(CROSSED);
+      throw Problem.conflict(CatalogLog.CROSSED);
     }
     // The log may have put the deletion off, or have taken another one first.
     return after
@@ -453,7 +323,11 @@ final class RuleChanges {
     long firstTryMs =
         Math.min(asked.request().firstTryMs().getAsLong(), nowMs + Time.CLOCK_TOLERANCE_MS);
     return askedMs(
-        before.ruleSet(), name, nowMs, nowMs - firstTryMs, () -> Problem.conflict(CROSSED));
+        before.ruleSet(),
+        name,
+        nowMs,
+        nowMs - firstTryMs,
+        () -> Problem.conflict(CatalogLog.CROSSED));
   }
 
   static long askedMs(RuleSet rules, String name, long nowMs, long waitedMs) {
@@ -489,37 +363,5 @@ final class RuleChanges {
 
   private static String scopeOf(String rule) {
     return "rule " + rule;
-  }
-
-  private CompletableFuture<ChangeTry> append(
-      ChangeRequest request, String scope, String content, Command command, Act act) {
-    return changes.submit(
-        request,
-        scope,
-        new Change(content, List.of(command), List.of(act), refusal -> Problem.conflict(CROSSED)));
-  }
-
-  /** The answer comes from the catalog, which tells more of a conflict than the log's receipt. */
-  private <T> CompletableFuture<T> readAfter(
-      ChangeTry logged, Function<AlertLogStateMachine, T> answer) {
-    return readLatest(
-        after -> {
-          if (logged.outcome().equals(Optional.of(ChangeOutcome.CHANGE_KEY_REUSED))) {
-            logged.throwIfRefused();
-          }
-          return answer.apply(after);
-        });
-  }
-
-  private <T> CompletableFuture<T> readBefore(Function<AlertLogStateMachine, T> question) {
-    return readLatest(
-        before -> {
-          changes.requireRecovered();
-          return question.apply(before);
-        });
-  }
-
-  private <T> CompletableFuture<T> readLatest(Function<AlertLogStateMachine, T> question) {
-    return runtime.askUpToDate(() -> question.apply(alertLog.get()));
   }
 }
