@@ -30,6 +30,8 @@ import dev.insitu.rules.Shadow;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.insitu.testing.KnownBug;
 
 class ActionsTest {
   private static final String LIST = "barred";
@@ -205,6 +207,17 @@ class ActionsTest {
     assertThat(rows.page(rows.head(), "", 9))
         .map(ListEntry::getText)
         .containsExactly("added", "new", "other");
+  }
+
+  @Test
+  @ExpectedToFail(value = "The log does not know which put has dropped it.", withExceptions = KnownBug.class)
+  void aLaterPutDoesNotRemoveAnEntryAgain() {
+    act("lasting", "gone", T);
+    upload(2, "first", T + 100);
+    upload(4, "second", T + 200);
+
+    var result = act("lasting", "gone", T + 150, T + 300);
+    KnownBug.breaks(() -> assertThat(result).isEqualTo(ADDED));
   }
 
   @Test

@@ -14,13 +14,15 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** s0 answers probes at once, but all its other work is late. See journal/frontiers.md. */
 class SlowSiteTest {
-  private final Stage stage = new Stage(Stage.RULES);
+  private Stage stage = new Stage(Stage.RULES);
   private final Set<Message> held = Collections.newSetFromMap(new IdentityHashMap<>());
 
   /** Its reports are at most, or at least, 1.4, 2.5 and 4.5 s late. */
@@ -36,6 +38,16 @@ class SlowSiteTest {
   void norDoesOneWhoseReportsAreHeldUp(long lateMs) {
     slowDown(lateMs, 8_000);
     assertThat(timeOtherMatches()).allMatch(tookMs -> tookMs <= 2_000);
+  }
+
+  @Test
+  @ExpectedToFail(value = "Its gateway has no other site to compare it with.", withExceptions = KnownBug.class)
+  void norIfItIsItsGatewaysOnlySite() {
+    stage = new Stage(Stage.RULES, 4);
+    slowDown(2_500, 8_000);
+
+    List<Long> tookMs = timeOtherMatches();
+    KnownBug.breaks(() -> assertThat(tookMs).allMatch(it -> it <= 2_000));
   }
 
   /** The queue grows by so many milliseconds a second, and holds the answers to probes too. */
