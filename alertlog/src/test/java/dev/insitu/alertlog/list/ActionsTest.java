@@ -27,11 +27,11 @@ import dev.insitu.protocol.proto.FirstFilling;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.rules.Shadow;
+import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.insitu.testing.KnownBug;
 
 class ActionsTest {
   private static final String LIST = "barred";
@@ -210,7 +210,9 @@ class ActionsTest {
   }
 
   @Test
-  @ExpectedToFail(value = "The log does not know which put has dropped it.", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "The log does not know which put has dropped it.",
+      withExceptions = KnownBug.class)
   void aLaterPutDoesNotRemoveAnEntryAgain() {
     act("lasting", "gone", T);
     upload(2, "first", T + 100);

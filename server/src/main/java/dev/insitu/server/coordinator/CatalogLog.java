@@ -1,6 +1,5 @@
 package dev.insitu.server.coordinator;
 
-
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;

@@ -7,6 +7,7 @@ import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.testing.KnownBug;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -14,11 +15,10 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** s0 answers probes at once, but all its other work is late. See journal/frontiers.md. */
 class SlowSiteTest {
@@ -41,7 +41,9 @@ class SlowSiteTest {
   }
 
   @Test
-  @ExpectedToFail(value = "Its gateway has no other site to compare it with.", withExceptions = KnownBug.class)
+  @ExpectedToFail(
+      value = "Its gateway has no other site to compare it with.",
+      withExceptions = KnownBug.class)
   void norIfItIsItsGatewaysOnlySite() {
     stage = new Stage(Stage.RULES, 4);
     slowDown(2_500, 8_000);
