@@ -1,5 +1,6 @@
 package dev.insitu.alertlog.handlers;
 
+import java.util.function.BiPredicate;
 import dev.insitu.alertlog.catalog.CatalogState;
 import dev.insitu.alertlog.owed.CountedEvents;
 import dev.insitu.alertlog.owed.GapHandler;
@@ -169,16 +170,16 @@ public final class AlertHandler implements StateHandler {
    * knows all sites, its window is not pending, and its match is known to have no alert.
    */
   public boolean isDue(Command.Alert alert, long readPosition) {
-    return isDue(alert, readPosition, alertedEnds(alert.rule(), alert.key()));
+    return isDue(alert, (it, rule) -> sent.contradicts(it, rule, readPosition), alertedEnds(alert.rule(), alert.key()));
   }
 
-  private boolean isDue(Command.Alert alert, long readPosition, AlertedEnds ends) {
+  private boolean isDue(Command.Alert alert, BiPredicate<Command.Alert, Rule> isContradicted, AlertedEnds ends) {
     Rule rule = ruleOf(alert).orElse(null);
     if (rule == null
         || !sites.knowsAllSites(alert.seats())
         || alert.endMs() < alerted.completeFromMs()
         || catalog.ruleSet().isSuperseded(alert)
-        || sent.contradicts(withoutRemovedSites(alert), rule, readPosition)) {
+        || isContradicted.test(withoutRemovedSites(alert), rule)) {
       return false;
     }
     Long near = ends.higher(alert.endMs() - rule.quietMs());
@@ -219,7 +220,7 @@ public final class AlertHandler implements StateHandler {
     AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
     boolean isInTurn = followsMs.isEmpty() || ends.contains(followsMs.getAsLong());
     followsMs = OptionalLong.empty();
-    if (!isInTurn || !isDue(alert, sent.fence(), ends)) {
+    if (!isInTurn || !isDue(alert, sent::contradictsSinceFence, ends)) {
       return false;
     }
     if (records.written() % ALERTS_PER_SWEEP == 0) {

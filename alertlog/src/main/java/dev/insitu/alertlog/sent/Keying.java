@@ -87,6 +87,11 @@ public final class Keying {
         : null;
   }
 
+  /** Unlike an equal {@link #relevance}, this also rules out another version of the stream. */
+  boolean isSameAs(Keying other) {
+    return relevance.equals(other.relevance) && rows.equals(other.rows) && key.equals(other.key);
+  }
+
   /** Whether its keys are made of bare columns, and so cost next to nothing to work out. */
   boolean isPlain() {
     return key.parts().stream().allMatch(part -> part.value() instanceof Predicate.ColumnRef);

@@ -1,5 +1,7 @@
 package dev.insitu.alertlog.sent;
 
+import java.util.function.BiPredicate;
+import java.util.function.ObjLongConsumer;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.MARKS;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
@@ -92,6 +94,7 @@ public final class SentLog implements StateHandler {
   public final UnfetchedEvents unfetched;
   public final SentPages pages;
   public final LeftOutSites leftOut = new LeftOutSites();
+  private final UnreadKeys unread = new UnreadKeys(this);
   private final Format8Rows format8;
   private final PushedSlots pushedSlots;
   private final LateKeyings late;
@@ -197,7 +200,7 @@ public final class SentLog implements StateHandler {
   }
 
   /** The position that the alerts of the entry which is being applied were evaluated at. */
-  public long fence() {
+  private long fence() {
     return fencedAfterIndex == appliedIndex.getAsLong() ? fence : 0;
   }
 
@@ -207,13 +210,27 @@ public final class SentLog implements StateHandler {
    * abridgeable block, any event of the site counts.
    */
   public boolean contradicts(Command.Alert alert, Rule rule, long readPosition) {
+    return contradicts(alert, rule, readPosition, (site, keying) -> true);
+  }
+
+  /** The same for an alert of the entry that is being applied, on the log's thread. */
+  public boolean contradictsSinceFence(Command.Alert alert, Rule rule) {
+    return contradicts(
+        alert, rule, fence(), (site, keying) -> unread.mayHave(site, keying, alert.key(), fence()));
+  }
+
+  private boolean contradicts(
+      Command.Alert alert, Rule rule, long readPosition, BiPredicate<String, Keying> mayHaveKey) {
+    if (alert.unheard().isEmpty()) {
+      return false;
+    }
     long firstMs = alert.endMs() - rule.withinMs() + 1;
+    Keying keying = new Keying(rule.stream(), rule.key());
     for (String site : alert.unheard()) {
       leftOut.note(site);
       if (unfetched.lastAbridgeable(site) > readPosition) {
         return true;
-      } else if (hasBlockAfter(site, readPosition)) {
-        Keying keying = new Keying(rule.stream(), rule.key());
+      } else if (hasBlockAfter(site, readPosition) && mayHaveKey.test(site, keying)) {
         for (Period period : periodsFrom(firstMs)) {
           if (!scan(
               new Shelf(period, site),
@@ -249,6 +266,21 @@ public final class SentLog implements StateHandler {
           action.accept(row);
           return true;
         });
+  }
+
+  /** Shows each of a site's rows after a position, with its own. */
+  void forEachBlockAfter(String site, long afterPosition, ObjLongConsumer<Block> action) {
+    for (Period period : periods) {
+      Shelf shelf = new Shelf(period, site);
+      int firstLength = rowOf(shelf, 0).length;
+      scan(
+          shelf,
+          afterPosition,
+          row -> {
+            action.accept(row.block, positionOf(row.key, row.key.length == firstLength));
+            return true;
+          });
+    }
   }
 
   /** It is empty if the row has expired. */
@@ -299,6 +331,7 @@ public final class SentLog implements StateHandler {
         (shelf, part) -> {
           putRows(batch, shelf, position, part);
           lastPositions.put(shelf.site(), position);
+          unread.add(shelf.site(), position, part);
           if (block.isAbridgeable()) {
             unfetched.addWhole(batch, position, shelf.site());
           }
@@ -382,6 +415,7 @@ public final class SentLog implements StateHandler {
     fencedAfterIndex = Rows.number(saved, 1);
     loadedPosition = position;
     lastPositions.clear();
+    unread.clear();
     written.clear();
     NavigableSet<Period> found = new ConcurrentSkipListSet<>(format8.load());
     for (Period next = firstPeriodFrom(PREFIX); next != null; next = firstPeriodFrom(endOf(next))) {
