@@ -31,15 +31,24 @@ public final class CompactFrameCodec implements FrameCodec {
 
   @Override
   public byte[] encode(Frame frame) {
+    return encode(frame, false);
+  }
+
+  @Override
+  public byte[] encodeInHaste(Frame frame) {
+    return encode(frame, true);
+  }
+
+  private byte[] encode(Frame frame, boolean inHaste) {
     encoder.begin();
-    sending.code(frame);
+    sending.code(frame, inHaste);
     return encoder.finish();
   }
 
   @Override
   public Frame decode(byte[] bytes) {
     decoder.begin(bytes);
-    Frame frame = receiving.code(FrameModel.BLANK);
+    Frame frame = receiving.code(FrameModel.BLANK, false);
     decoder.finish();
     return frame;
   }

@@ -52,6 +52,7 @@ final class FrameModel {
   private int lastCall;
   private int lastAnswered;
   private int lastForwarded;
+  private boolean isPlain;
 
   /**
    * Takes the entries of the unanswered {@link Call#FORWARD}s, by number: those that went the same
@@ -74,7 +75,9 @@ final class FrameModel {
     this.appends = new AppendModel(coder, this::appendedEntry);
   }
 
-  Frame code(Frame given) {
+  /** In haste, entries go plainly, unless they are committed and so hold up nothing. */
+  Frame code(Frame given, boolean inHaste) {
+    isPlain = inHaste;
     int type = number(Field.TYPE, 0, given.type());
     if (type < 0) {
       lastAnswered = number(Field.ANSWER_NUMBER, lastAnswered + 1, given.number());
@@ -87,7 +90,7 @@ final class FrameModel {
     }
     lastCall = number(Field.CALL_NUMBER, lastCall + 1, given.number());
     if (type == Call.FORWARD.ordinal()) {
-      byte[] entry = entries.code(given.body());
+      byte[] entry = entry(given.body());
       forwardedSameWay.put(lastCall, entry);
       return new Frame(type, lastCall, entry);
     }
@@ -101,6 +104,7 @@ final class FrameModel {
   private byte[] append(byte[] given) {
     Optional<AppendModel.Parts> parts =
         given.length > MOST_MODELLED_BYTES ? Optional.empty() : AppendModel.split(given);
+    isPlain &= parts.filter(AppendModel.Parts::hasUncommitted).isPresent();
     Optional<AppendModel.Append> usual =
         parts.map(AppendModel.Parts::asUsual).filter(it -> Arrays.equals(it.toBytes(), given));
     if (flag(Flag.MODELLED_APPEND, usual.isPresent())) {
@@ -120,7 +124,7 @@ final class FrameModel {
             .map(Map.Entry::getKey)
             .findFirst();
     if (!flag(Flag.FORWARDED, call.isPresent())) {
-      return entries.code(given);
+      return entry(given);
     }
     lastForwarded = number(Field.FORWARD_NUMBER, lastForwarded + 1, call.orElse(0));
     byte[] entry = forwardedOtherWay.get(lastForwarded);
@@ -129,6 +133,10 @@ final class FrameModel {
     }
     coder.allocate(entry.length, 1);
     return entry;
+  }
+
+  private byte[] entry(byte[] given) {
+    return isPlain ? entries.codePlainly(given) : entries.code(given);
   }
 
   private byte[] bytes(byte[] given) {

@@ -1,5 +1,6 @@
 package dev.insitu.replication.peers;
 
+import java.util.concurrent.TimeUnit;
 import dev.insitu.transport.ByteMeter;
 import dev.insitu.transport.Datagrams;
 import dev.insitu.transport.Frames;
@@ -30,6 +31,12 @@ import org.jspecify.annotations.Nullable;
  * busy, and on a shared one every commit would wait behind its entries.
  */
 final class CompactFraming extends ChannelDuplexHandler implements Framing {
+  /**
+   * A frame that has waited longer for the coder is coded in haste. So a backlog, or a thread that
+   * is short of processor time, costs bytes and does not bound what the log carries.
+   */
+  private static final long MOST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+
   private record Outgoing(Frame frame, boolean routine) {}
 
   private final Channel channel;
@@ -105,8 +112,12 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
     FrameCodec known = codec;
     if (known != null) {
       for (Outgoing outgoing : waiting) {
+        long dueNanos = System.nanoTime() + MOST_WAIT_NANOS;
         code(
-            () -> known.encode(outgoing.frame()),
+            () ->
+                System.nanoTime() - dueNanos > 0
+                    ? known.encodeInHaste(outgoing.frame())
+                    : known.encode(outgoing.frame()),
             payload -> {
               transport().send(payload, outgoing.routine());
               transport().flush();

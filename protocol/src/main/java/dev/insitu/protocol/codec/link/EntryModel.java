@@ -119,7 +119,15 @@ public final class EntryModel {
 
   /** Takes any bytes, and the decoder none. */
   public byte[] code(byte[] given) {
-    List<Command> commands = commandsOf(given);
+    return code(given, commandsOf(given));
+  }
+
+  /** The entry then takes about four times the bytes, and next to no time at either end. */
+  public byte[] codePlainly(byte[] given) {
+    return code(given, List.of());
+  }
+
+  private byte[] code(byte[] given, List<Command> commands) {
     if (flag(Flag.MODELLED, !commands.isEmpty())) {
       byte[] entry =
           CommandCodec.encode(
