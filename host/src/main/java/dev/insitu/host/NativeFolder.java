@@ -23,9 +23,15 @@ public final class NativeFolder {
     }
   }
 
+  /** The temporary folder if it runs code, and otherwise the data folder. */
+  public static Path forLibraries(Path data) {
+    Path temporary = Path.of(System.getProperty("java.io.tmpdir"));
+    return runsCode(temporary) ? temporary : data;
+  }
+
   /** Has Netty unpack its libraries in the data folder, if the temporary one can't run them. */
   public static void offerToNetty(Path data) {
-    if (!runsCode(Path.of(System.getProperty("java.io.tmpdir")))) {
+    if (forLibraries(data).equals(data)) {
       System.getProperties().putIfAbsent("io.netty.native.workdir", data.toString());
     }
   }

@@ -110,7 +110,7 @@ public final class RaftLog implements ReplicatedLog {
     this.folder = folder;
     this.lock = folder.lock();
     this.queue = new ApplyQueue(replica, executor, this::halt);
-    this.keeper = new Thread(this::keep, settings.self() + "-log-keeper");
+    this.keeper = new Thread(this::keep, "log-keeper");
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.insitu.cli.operations;
 
+import dev.insitu.server.coordinator.UrgentThreads;
 import dev.insitu.host.config.ConfigException;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.protocol.cluster.Shards;
@@ -42,6 +43,9 @@ public final class NodeCommand implements Callable<Integer> {
     Shards.useSecret(config.shardSecret());
     System.setErr(Redactor.around(System.err, config.secrets()));
     Node node = start(config);
+    if (config.isCoordinator()) {
+      UrgentThreads.keepAhead(config.data());
+    }
     Runtime.getRuntime().addShutdownHook(new Thread(node::leave, "leave"));
     node.end().join();
     return 0;

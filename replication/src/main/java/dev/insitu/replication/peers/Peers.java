@@ -95,7 +95,7 @@ public final class Peers implements AutoCloseable {
     this.settings = settings;
     this.resolver = resolver;
     this.security = new LinkSecurity(settings.tls(), settings.certifiedFrom());
-    this.thread = Sockets.newThread(settings.self() + "-peers");
+    this.thread = Sockets.newThread("peers");
   }
 
   /** Starts to listen and to dial. */
@@ -228,7 +228,7 @@ public final class Peers implements AutoCloseable {
         member,
         unused ->
             Executors.newSingleThreadExecutor(
-                new DefaultThreadFactory(settings.self() + "-peer-codec", true)));
+                new DefaultThreadFactory("peer-codec", true)));
   }
 
   private void complain(String complaint) {
