@@ -1,6 +1,5 @@
 package dev.insitu.alertlog.handlers;
 
-import java.util.function.BiPredicate;
 import dev.insitu.alertlog.catalog.CatalogState;
 import dev.insitu.alertlog.owed.CountedEvents;
 import dev.insitu.alertlog.owed.GapHandler;
@@ -38,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -170,10 +170,14 @@ public final class AlertHandler implements StateHandler {
    * knows all sites, its window is not pending, and its match is known to have no alert.
    */
   public boolean isDue(Command.Alert alert, long readPosition) {
-    return isDue(alert, (it, rule) -> sent.contradicts(it, rule, readPosition), alertedEnds(alert.rule(), alert.key()));
+    return isDue(
+        alert,
+        (it, rule) -> sent.contradicts(it, rule, readPosition),
+        alertedEnds(alert.rule(), alert.key()));
   }
 
-  private boolean isDue(Command.Alert alert, BiPredicate<Command.Alert, Rule> isContradicted, AlertedEnds ends) {
+  private boolean isDue(
+      Command.Alert alert, BiPredicate<Command.Alert, Rule> isContradicted, AlertedEnds ends) {
     Rule rule = ruleOf(alert).orElse(null);
     if (rule == null
         || !sites.knowsAllSites(alert.seats())

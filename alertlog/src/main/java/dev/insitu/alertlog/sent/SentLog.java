@@ -1,7 +1,5 @@
 package dev.insitu.alertlog.sent;
 
-import java.util.function.BiPredicate;
-import java.util.function.ObjLongConsumer;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.MARKS;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
@@ -36,9 +34,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 

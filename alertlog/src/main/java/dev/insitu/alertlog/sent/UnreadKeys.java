@@ -1,11 +1,11 @@
 package dev.insitu.alertlog.sent;
 
-import java.util.ArrayList;
-import java.util.List;
 import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.rules.KeyedHash;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /**

@@ -1,6 +1,5 @@
 package dev.insitu.cli.operations;
 
-import dev.insitu.server.coordinator.UrgentThreads;
 import dev.insitu.host.config.ConfigException;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.protocol.cluster.Shards;
@@ -8,6 +7,7 @@ import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.RuleException;
 import dev.insitu.server.Node;
 import dev.insitu.server.Redactor;
+import dev.insitu.server.coordinator.UrgentThreads;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

@@ -1,6 +1,5 @@
 package dev.insitu.replication.peers;
 
-import java.util.concurrent.TimeUnit;
 import dev.insitu.transport.ByteMeter;
 import dev.insitu.transport.Datagrams;
 import dev.insitu.transport.Frames;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;

@@ -226,9 +226,7 @@ public final class Peers implements AutoCloseable {
   private Executor coderOf(String member) {
     return coders.computeIfAbsent(
         member,
-        unused ->
-            Executors.newSingleThreadExecutor(
-                new DefaultThreadFactory("peer-codec", true)));
+        unused -> Executors.newSingleThreadExecutor(new DefaultThreadFactory("peer-codec", true)));
   }
 
   private void complain(String complaint) {
