@@ -127,6 +127,15 @@ public final class SentIndex {
       return found;
     }
 
+    /** The places of all rows that may have the key. */
+    List<Place> placesOf(String key) {
+      keep();
+      long hash = Shards.hash(key);
+      int shard = Shards.ofHash(hash);
+      int size = readTags(shard, Integer.MAX_VALUE, tag -> {});
+      return placesOf(shard, 0, size, tag -> tag == tagOf(hash));
+    }
+
     private synchronized void add(SentLog.Row row) {
       if (row.lacksEvents) {
         row.block.marks().stream()

@@ -1,5 +1,6 @@
 package dev.insitu.alertlog.sent;
 
+import dev.insitu.protocol.clock.Span;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.MARKS;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
@@ -281,6 +282,24 @@ public final class SentLog implements StateHandler {
             return true;
           });
     }
+  }
+
+  /**
+   * What this replica has of a site's events of one key in a span, as the keying's rules read them.
+   * An event may come several times.
+   */
+  public List<SentEvent> eventsOf(String site, Keying keying, String key, Span span) {
+    List<SentEvent> found = new ArrayList<>();
+    for (Period period : periodsFrom(span.firstMs())) {
+      if (period.firstMs() <= span.lastMs()) {
+        index.chunkOf(new Shelf(period, site), keying).placesOf(key).stream()
+            .flatMap(place -> read(place.row).events().stream())
+            .filter(sent -> span.contains(new Span(sent.event().time(), sent.event().time())))
+            .filter(sent -> key.equals(keying.keyOf(sent)))
+            .forEach(sent -> found.add(keying.asRow(sent)));
+      }
+    }
+    return found;
   }
 
   /** It is empty if the row has expired. */

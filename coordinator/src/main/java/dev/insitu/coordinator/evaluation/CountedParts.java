@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.evaluation;
 
+import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Statement;
@@ -16,23 +17,22 @@ public final class CountedParts {
   private CountedParts() {}
 
   /**
-   * What must be logged with a record that counted these events. No event changes the probability
+   * What must be logged with a record that counted these events, or null. No event changes the probability
    * of a certain hit, so its evidence is all that a revision needs. A window that is too large for
    * the heap is not logged, so its revision needs its sites.
    */
-  public static List<Command.Counted> forRecord(Command.Alert record, List<PushedEvent> counted) {
+  public static @Nullable List<PushedEvent> neededWith(Command.Alert record, List<PushedEvent> counted) {
     if (record.unheard().isEmpty() || counted instanceof PagedList) {
-      return List.of();
+      return null;
     }
-    return of(
-        record,
-        record.probability() < KeyEvaluation.CERTAIN
-            ? counted
-            : counted.stream().filter(event -> isShown(event, record)).toList());
+    return record.probability() < KeyEvaluation.CERTAIN
+        ? List.copyOf(counted)
+        : counted.stream().filter(event -> isShown(event, record)).toList();
   }
 
   /** The window is described as in {@link Command.Counted}. */
-  public static List<Command.Counted> of(Command.Alert window, List<PushedEvent> events) {
+  public static List<Command.Counted> of(
+      Command.Alert window, List<PushedEvent> events, List<Command.InBlocks> inBlocks) {
     List<List<Command.CountedEvent>> parts = new ArrayList<>(List.of(new ArrayList<>()));
     int units = 0;
     for (PushedEvent pushed : events) {
@@ -48,7 +48,7 @@ public final class CountedParts {
     }
     Command.Alert bare = window.withoutEvidence();
     return IntStream.range(0, parts.size())
-        .mapToObj(part -> new Command.Counted(bare, part, parts.size(), parts.get(part)))
+        .mapToObj(part -> new Command.Counted(bare, part, parts.size(), parts.get(part), part == 0 ? inBlocks : List.of()))
         .toList();
   }
 

@@ -446,7 +446,7 @@ public final class KeyEvaluation {
     unitsToFirstAlert = alerts.isEmpty() ? work.spent() : unitsToFirstAlert;
     alerts.add(
         new Decision.Raised(
-            alert, (savedBeat - 1) * context.beatMs(), CountedParts.forRecord(alert, shown)));
+            alert, (savedBeat - 1) * context.beatMs(), CountedParts.neededWith(alert, shown)));
     quiet.add(endMs);
     return true;
   }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.verdict;
 
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.lane.Obligation;
@@ -22,7 +23,7 @@ import java.util.Map;
 final class ProposedAlerts {
   private record Proposal(
       Decision.Raised raised,
-      Rule rule,
+      LaneRule member,
       AlertProposer.Ticket ticket,
       OpenKey key,
       Premises premises) {}
@@ -66,8 +67,8 @@ final class ProposedAlerts {
     return environment.alertLog().alertedEnds(rule, key).contains(endMs);
   }
 
-  void propose(OpenKey key, Rule rule, Decision.Raised raised, long readPosition) {
-    propose(key, rule, raised, new Premises(readPosition, forerunnerMs(key, rule, raised.alert())));
+  void propose(OpenKey key, LaneRule member, Decision.Raised raised, long readPosition) {
+    propose(key, member, raised, new Premises(readPosition, forerunnerMs(key, member.rule(), raised.alert())));
   }
 
   /**
@@ -98,15 +99,16 @@ final class ProposedAlerts {
                     it.rule().equals(alert.rule()) && it.endMs() == endMs && !it.ticket().isDone());
   }
 
-  private void propose(OpenKey key, Rule rule, Decision.Raised raised, Premises premises) {
+  private void propose(OpenKey key, LaneRule member, Decision.Raised raised, Premises premises) {
+    Rule rule = member.rule();
     Command.Alert alert = raised.alert();
     state.beforeShowing(alert.key(), new Span(alert.endMs(), alert.endMs()).events(rule.reachMs()));
-    raised.counted().forEach(environment.proposer()::propose);
+    LoggedWindow.propose(alert, raised.counted(), state, member, environment);
     AlertProposer.Ticket ticket = environment.propose(alert, rule, premises);
     key.proposed.add(new OpenKey.Proposed(alert.rule(), alert.endMs(), ticket));
     proposals
         .computeIfAbsent(alert.rule(), unused -> new ArrayDeque<>())
-        .add(new Proposal(raised, rule, ticket, key, premises));
+        .add(new Proposal(raised, member, ticket, key, premises));
   }
 
   /**
@@ -130,7 +132,7 @@ final class ProposedAlerts {
               .isDue(alert.withSeats(environment.sites().seats()), done.premises().readPosition())
           && mayFollow(done)
           && state.openKey(alert.key()) == done.key()) {
-        propose(done.key(), done.rule(), done.raised(), done.premises());
+        propose(done.key(), done.member(), done.raised(), done.premises());
       } else {
         state.open().wake(done.key());
       }

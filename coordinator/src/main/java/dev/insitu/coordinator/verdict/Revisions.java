@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.verdict;
 
+import java.util.stream.Stream;
 import dev.insitu.alertlog.owed.UnrevisedAlerts;
 import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.coordinator.evaluation.CountedParts;
@@ -278,7 +279,7 @@ public final class Revisions {
             offset,
             alert,
             window,
-            new LoggedWindow(alert, window.member.rule(), environment.alertLog()));
+            new LoggedWindow(alert, window.lane, window.member, environment.alertLog()));
     alert.unheard().stream()
         .map(environment.sites()::named)
         .filter(Objects::nonNull)
@@ -318,18 +319,33 @@ public final class Revisions {
       reviseWithoutSlow(task, returnedMs, context);
       return;
     }
+    if (awaitsBlocks(task, context)) {
+      return;
+    }
     Map<SiteId, List<PushedEvent>> recalled = new LinkedHashMap<>();
     context.unheard().stream()
         .filter(site -> !isKnownInFull(task, site, context) && task.logged.has(site))
-        .forEach(site -> recalled.put(site, task.logged.eventsOf(site, task.window.member)));
+        .forEach(site -> recalled.put(site, task.logged.eventsOf(site)));
     task.removed.forEach(
-        site -> recalled.put(site, task.logged.eventsOf(site, task.window.member)));
+        site -> recalled.put(site, task.logged.eventsOf(site)));
     task.window.recall(recalled);
     if (!task.window.involves(back)) {
       ruleOut(task, back);
     } else {
       revise(task, back, recalled.keySet(), returnedMs, context);
     }
+  }
+
+  /** Whether this log has yet to fetch events that the record counted, of a site that is away. */
+  private boolean awaitsBlocks(Task task, EvaluationContext context) {
+    List<SiteId> awaited =
+        Stream.concat(context.unheard().stream(), environment.sites().former().stream())
+            .filter(task.logged::awaitsBlocksOf)
+            .toList();
+    awaited.stream()
+        .filter(context.unheard()::contains)
+        .forEach(site -> owe(site, task.alert, context));
+    return !awaited.isEmpty();
   }
 
   /**
@@ -533,7 +549,7 @@ public final class Revisions {
   private void propose(
       Task task, Command.Alert revision, WindowFetch.Finding finding, List<SiteId> countedRemoved) {
     if (!finding.isTooLarge()) {
-      CountedParts.forRecord(revision, finding.counted()).forEach(environment.proposer()::propose);
+      LoggedWindow.propose(revision, CountedParts.neededWith(revision, finding.counted()), task.window.lane, task.window.member, environment);
     }
     task.ticket =
         environment.revise(task.offset, revision, task.window.member.rule(), countedRemoved);

@@ -105,7 +105,7 @@ final class RuleEvaluator {
       decision
           .alerts()
           .forEach(
-              alert -> proposals.propose(key, member.rule(), alert, input.key().readPosition()));
+              alert -> proposals.propose(key, member, alert, input.key().readPosition()));
       requests.followNewest(owed, member, decision);
       if (decision.isUrgent()) {
         owed.ends = newest.hull(owed.ends);
@@ -360,7 +360,7 @@ final class RuleEvaluator {
     Span ends = input.ends();
     decision
         .alerts()
-        .forEach(alert -> proposals.propose(key, rule.rule(), alert, input.key().readPosition()));
+        .forEach(alert -> proposals.propose(key, rule, alert, input.key().readPosition()));
     key.countOnProposals(rule, ends);
     lane.audit.onVerdict(rule, ends);
     owed.ends = decision.waiting();

@@ -47,6 +47,12 @@ final class AlertKinds {
           CommandKind.of(
               ALERT, Command.Alert.class, AlertKinds::writeAlert, in -> readAlert(in, false)),
           CommandKind.of(
+              62,
+              Command.Counted.class,
+              counted -> !counted.inBlocks().isEmpty(),
+              AlertKinds::writeWithReferences,
+              AlertKinds::readWithReferences),
+          CommandKind.of(
               60, Command.Counted.class, AlertKinds::writeCounted, AlertKinds::readCounted),
           CommandKind.of(
               2,
@@ -155,6 +161,32 @@ final class AlertKinds {
             () -> new AlertSummary.Total(in.name(), in.readDouble(), in.name(), in.readDouble())),
         in.readList(in::name),
         countsFromAndComplete / 2 - 1);
+  }
+
+  private static void writeWithReferences(EntryWriter out, Command.Counted counted) {
+    out.needs(FeatureLevel.V15);
+    writeCounted(out, counted);
+    out.writeList(
+        counted.inBlocks(),
+        one -> {
+          out.name(one.site());
+          out.writeSignedLong(one.firstSeq());
+          out.writeVarLong(one.count());
+          out.writeSignedLong(one.checksum());
+        });
+  }
+
+  private static Command.Counted readWithReferences(EntryReader in) {
+    Command.Counted rest = readCounted(in);
+    return new Command.Counted(
+        rest.window(),
+        rest.part(),
+        rest.parts(),
+        rest.events(),
+        in.readList(
+            () ->
+                new Command.InBlocks(
+                    in.name(), in.readSignedLong(), in.readVarInt(), (int) in.readSignedLong())));
   }
 
   private static void writeCounted(EntryWriter out, Command.Counted counted) {

@@ -166,8 +166,23 @@ public interface AlertCommands {
    *
    * @param window names the alert and the instant up to which the events were saved. It has no
    *     evidence, and its {@code unheard} are the sites whose events are left out.
+   * @param inBlocks stand for further events, from level 15 on
    */
-  record Counted(Alert window, int part, int parts, List<CountedEvent> events) implements Command {}
+  record Counted(
+      Alert window, int part, int parts, List<CountedEvent> events, List<InBlocks> inBlocks)
+      implements Command {
+    public Counted(Alert window, int part, int parts, List<CountedEvent> events) {
+      this(window, part, parts, events, List.of());
+    }
+  }
+
+  /**
+   * So many of a site's events that the log's blocks have: those of the window from this number on
+   * that count for the rule, and are not among the {@link Counted#events}.
+   *
+   * @param checksum of their numbers and times
+   */
+  record InBlocks(String site, long firstSeq, int count, int checksum) {}
 
   /** Its {@code seq} is negative unless it is an exhibit. */
   record CountedEvent(long seq, long savedBeat, Event event) {}

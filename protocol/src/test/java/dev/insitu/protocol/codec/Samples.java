@@ -359,7 +359,8 @@ final class Samples {
                   few(
                       () ->
                           new Command.CountedEvent(
-                              number(), time(), new Event(time(), text(), values()))));
+                              number(), time(), new Event(time(), text(), values()))),
+ few(() -> new Command.InBlocks(text(), number(), lane(), (int) number())));
       default -> loggedAlert();
     };
   }

@@ -253,7 +253,7 @@ class RevisionTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"2, 1", "3000, 0.0015", "3000, 0.9"})
+  @CsvSource({"2, 1", "200, 0.02", "3000, 0.0015", "3000, 0.9"})
   void anOwnerThatNeverHeardASiteCountsItsEventsFromTheLog(int calls, double premium) {
     stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
     stage.cut("s0");

@@ -1,6 +1,8 @@
 package dev.insitu.lab.promises.pending;
 
+import dev.insitu.alertlog.owed.CountedEvents;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.within;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
@@ -117,6 +119,33 @@ class SparedLocationTest {
         .map(PendingWindow::key)
         .hasSameElementsAs(PHONES);
     assertThat(stage.alerts()).isEmpty();
+  }
+
+  @Test
+  void aRevisionWaitsForTheBlocksThatItsAlertRefersTo() {
+    stage.cut("s2");
+    stage.call("s2", 1, 0.9);
+    stage.pass(3_000);
+    stage.call("s1", 200, 0.02);
+    stage.pass(30_000);
+    CountedEvents.Whole logged =
+        stage.active().coordinator().alertLog().counted().of(stage.alerts().get(0)).get(0);
+    assertThat(logged.events()).hasSizeLessThan(20).allMatch(event -> event.seq() >= 0);
+    stage.cut("s1");
+    makeThirdActive();
+    stage.heal("s0");
+    stage.heal("s2");
+    stage.pass(20_000);
+    assertThat(stage.alerts()).hasSize(1);
+
+    lose("COPY");
+    stage.pass(10_000);
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s2"), List.of());
+    double justOne = 200 * 0.02 * Math.pow(0.98, 199);
+    assertThat(stage.alerts().get(1).probability())
+        .isCloseTo(1 - Math.pow(0.98, 200) - 0.1 * justOne, within(1e-9));
   }
 
   @Test

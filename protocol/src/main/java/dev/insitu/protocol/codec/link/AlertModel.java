@@ -28,6 +28,7 @@ final class AlertModel {
   static final Alert BLANK = new Alert(false, "", 0, "", "", 0, 0, 0, 0, List.of(), List.of());
 
   private static final Exhibit BLANK_EXHIBIT = new Exhibit(0, new Event(0, "", List.of()));
+  private static final Command.InBlocks BLANK_REFERENCE = new Command.InBlocks("", 0, 0, 0);
 
   /** Columns past this many share the last one's odds. */
   private static final int MAX_COLUMNS = 32;
@@ -53,7 +54,10 @@ final class AlertModel {
     LATER_TIME,
     SAVED_BEAT,
     AMONG_COUNTED,
-    SEQ_AS_SENT
+    SEQ_AS_SENT,
+    REFERENCES,
+    FIRST_SEQ,
+    REFERRED
   }
 
   private final Coder coder;
@@ -143,7 +147,25 @@ final class AlertModel {
             .filter(one -> one.seq() >= 0)
             .map(one -> new Exhibit(one.seq(), one.event()))
             .toList();
-    return new Command.Counted(window, (int) part, (int) parts, events);
+    List<Command.InBlocks> inBlocks =
+        coder.format() < FeatureLevel.V15.linkFormat()
+            ? List.of()
+            : numbers.list(
+                Field.REFERENCES.ordinal(),
+                given.inBlocks(),
+                BLANK_REFERENCE,
+                one -> reference(window.endMs(), one));
+    return new Command.Counted(window, (int) part, (int) parts, events, inBlocks);
+  }
+
+  private Command.InBlocks reference(long endMs, Command.InBlocks given) {
+    String site = sites.code(0, given.site());
+    Numbering known = numberings.get(site);
+    return new Command.InBlocks(
+        site,
+        number(Field.FIRST_SEQ, known == null ? 0 : known.guessSeq(endMs), given.firstSeq()),
+        (int) number(Field.REFERRED, 0, given.count()),
+        (int) coder.raw(Integer.SIZE, given.checksum()));
   }
 
   private CountedEvent counted(Value key, long beatMs, CountedEvent given) {
