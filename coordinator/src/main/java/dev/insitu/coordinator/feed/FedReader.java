@@ -101,7 +101,7 @@ final class FedReader {
         items.add(item);
         continue;
       }
-      List<Statement.Push> pushes = names.restore(site, rest.closedBeat(), item.named());
+      List<Statement> pushes = names.restore(site, rest.closedBeat(), item.named());
       if (pushes == null) {
         return fed.items();
       }

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.feed;
 
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.alertlog.sent.Keying;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Lane;
@@ -33,8 +34,16 @@ final class PushNames {
   /** An event is logged once for each lane and each push, so only a liar's number has more. */
   private static final int MOST_TRIED = 32;
 
-  /** In place of a key's last rank, once something of it could not be named. */
-  private static final int CLOSED = 0;
+  /** A site cuts once for each rule. Further cuts are told in full. */
+  private static final int MOST_CUTS = 16;
+
+  /** The last push of a key that has been named, and its place among the names. */
+  private record Last(int rank, @Nullable Push push, int place) {
+    static final Last NONE = new Last(Integer.MAX_VALUE, null, 0);
+
+    /** Once something of the key could not be named. */
+    static final Last CLOSED = new Last(0, null, 0);
+  }
 
   /**
    * Reports with some of their pushes named.
@@ -111,34 +120,51 @@ final class PushNames {
   @Nullable Named name(SiteId site, Reports reports, boolean mayWait) {
     List<LoggedPush> named = new ArrayList<>();
     List<Statement> rest = new ArrayList<>();
-    Map<Integer, Map<String, Integer>> lastRanks = new HashMap<>();
+    Map<Integer, Map<String, Last>> lasts = new HashMap<>();
     int checksum = 0;
     for (Statement statement : reports.statements()) {
-      LoggedPush name = null;
-      if (statement instanceof Statement.OfKey ofKey) {
-        Map<String, Integer> ofLane =
-            lastRanks.computeIfAbsent(ofKey.lane(), unused -> new HashMap<>());
-        if (statement instanceof Push push) {
-          int lastRank = ofLane.getOrDefault(push.key(), Integer.MAX_VALUE);
-          Reader reader = readerOf(push.lane());
-          reader = reader != null && reader.hasCheapKey(push) ? reader : null;
-          name = reader == null ? null : find(reader, site, reports.closedBeat(), push, lastRank);
-          if (name != null) {
-            checksum += checksumOf(push);
-          } else if (mayWait && reader != null && !isLogged(reader, site, push)) {
-            return null;
-          }
-        }
-        ofLane.put(ofKey.key(), name == null ? CLOSED : name.rank());
-      }
-      if (name == null) {
+      if (!(statement instanceof Statement.OfKey ofKey)) {
         rest.add(statement);
+        continue;
+      }
+      Map<String, Last> ofLane = lasts.computeIfAbsent(ofKey.lane(), unused -> new HashMap<>());
+      Last last = ofLane.getOrDefault(ofKey.key(), Last.NONE);
+      if (statement instanceof Push push) {
+        Reader reader = readerOf(push.lane());
+        reader = reader != null && reader.hasCheapKey(push) ? reader : null;
+        LoggedPush name =
+            reader == null ? null : find(reader, site, reports.closedBeat(), push, last.rank());
+        if (name != null) {
+          ofLane.put(push.key(), new Last(name.rank(), push, named.size()));
+          named.add(name);
+          checksum += checksumOf(push);
+          continue;
+        } else if (mayWait && reader != null && !isLogged(reader, site, push)) {
+          return null;
+        }
+      }
+      LoggedPush.Cut cut = cutOf(statement, last.push());
+      if (cut != null && named.get(last.place()).cuts().size() < MOST_CUTS) {
+        named.set(last.place(), named.get(last.place()).followedBy(cut));
       } else {
-        named.add(name);
+        ofLane.put(ofKey.key(), Last.CLOSED);
+        rest.add(statement);
       }
     }
     named.sort(Comparator.comparingInt(LoggedPush::rank).reversed());
     return new Named(rest, named, checksum);
+  }
+
+  /** Null unless a cut after that push gives the very same statement. */
+  private LoggedPush.@Nullable Cut cutOf(Statement statement, @Nullable Push before) {
+    if (before == null || !(statement instanceof Statement.Limit limit)) {
+      return null;
+    }
+    Lane lane = lanes.apply(limit.lane());
+    LaneRule rule = lane == null ? null : lane.member(limit.rule());
+    LoggedPush.Cut cut =
+        rule == null ? null : new LoggedPush.Cut(rule.id(), rule.withinMs(), limit.level());
+    return cut != null && cut.after(before).equals(limit) ? cut : null;
   }
 
   static int countPushes(Stretch stretch) {
@@ -153,10 +179,10 @@ final class PushNames {
     return find(reader, site, push.savedBeat(), push, Integer.MAX_VALUE) != null;
   }
 
-  /** Null if a name stands for nothing here. */
-  @Nullable List<Push> restore(SiteId site, long closedBeat, List<LoggedPush> named) {
+  /** The pushes, each with its cuts. Null if a name stands for nothing here. */
+  @Nullable List<Statement> restore(SiteId site, long closedBeat, List<LoggedPush> named) {
     List<SentEvent> events = eventsOf(site).all;
-    List<Push> all = new ArrayList<>(named.size());
+    List<Statement> all = new ArrayList<>(named.size());
     for (LoggedPush name : named) {
       Reader reader = readerOf(name.form().lane());
       Push push =
@@ -167,6 +193,7 @@ final class PushNames {
         return null;
       }
       all.add(push);
+      name.cuts().forEach(cut -> all.add(cut.after(push)));
     }
     return all;
   }
@@ -198,7 +225,7 @@ final class PushNames {
             push.isExhibit() != isWhole(row),
             push.columns().equals(sendable(reader, row)) ? null : push.columns(),
             push.replaces()),
-        isOfLastBeat ? 0 : push.savedBeat() - beatOf(row));
+        isOfLastBeat ? 0 : push.savedBeat() - beatOf(row), List.of());
   }
 
   private @Nullable Push pushOf(Reader reader, SentEvent sent, long closedBeat, LoggedPush name) {
@@ -238,7 +265,11 @@ final class PushNames {
     return -Math.floorDiv(-row.event().time(), beatMs);
   }
 
-  static int checksumOf(Push push) {
+  /** Only pushes count, since all else is told in full. */
+  static int checksumOf(Statement statement) {
+    if (!(statement instanceof Push push)) {
+      return 0;
+    }
     long hash = (push.timeMs() * 31 + push.seq()) * 31 + push.key().hashCode();
     hash = (hash * 31 + push.columns().columns().hashCode()) * 31 + push.values().size();
     return (int) HashCommon.murmurHash3(hash);

@@ -1,5 +1,6 @@
 package dev.insitu.lab.simulator;
 
+import dev.insitu.protocol.message.LoggedPush;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.bounds.WeightLevel;
@@ -31,6 +32,7 @@ class ClaimSizesTest {
   private final List<Event> calls = new ArrayList<>();
   private final List<Object> sent = new ArrayList<>();
   private final List<Object> alerts = new ArrayList<>();
+  private final List<Message.Fed.Item> fed = new ArrayList<>();
   private String otherRule = "";
 
   @Test
@@ -123,6 +125,24 @@ class ClaimSizesTest {
 
     assertThat(sent(Statement.Push.class)).extracting(Statement.Push::key).contains("+1");
     assertThat(sent(Statement.Claim.class)).isEmpty();
+  }
+
+  @Test
+  void aStandbyIsToldOfACutWithThePushBeforeIt() {
+    beginStorm();
+    long timeMs = 1_000L * calls.size();
+    IntStream.range(0, 40).forEach(phone -> callAt(timeMs, "+" + phone, "s0", 10, 0.001));
+    IntStream.range(0, 40).forEach(phone -> callAt(timeMs + 5_000, "+" + phone, "s0", 700, 0.93));
+
+    play();
+
+    assertThat(sent(Statement.Limit.class)).hasSize(40);
+    assertThat(fed.stream().flatMap(item -> item.named().stream()))
+        .flatMap(LoggedPush::cuts)
+        .map(LoggedPush.Cut::level)
+        .isEqualTo(sent(Statement.Limit.class).stream().map(Statement.Limit::level).toList());
+    assertThat(fed.stream().flatMap(item -> item.stretch().statements().stream()))
+        .noneMatch(Statement.Limit.class::isInstance);
   }
 
   @Test
@@ -238,6 +258,8 @@ class ClaimSizesTest {
                     .forEach(sent::add);
               } else if (message instanceof Message.Requests requests) {
                 sent.addAll(requests.requests());
+              } else if (message instanceof Message.Fed feed) {
+                fed.addAll(feed.items());
               }
             })
         .play(all.iterator());

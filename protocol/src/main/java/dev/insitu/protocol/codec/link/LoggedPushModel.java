@@ -1,5 +1,7 @@
 package dev.insitu.protocol.codec.link;
 
+import dev.insitu.protocol.message.LoggedPush.Cut;
+import dev.insitu.protocol.codec.coding.SteadyModel;
 import static dev.insitu.protocol.codec.WireException.require;
 
 import dev.insitu.protocol.codec.coding.Coder;
@@ -22,7 +24,11 @@ final class LoggedPushModel {
   private static final int NO_FORM = (1 << FORM_BITS) - 1;
 
   private static final LoggedPush BLANK =
-      new LoggedPush(0, new Form(0, false, false, null, null), 0);
+      new LoggedPush(0, new Form(0, false, false, null, null), 0, List.of());
+  private static final Cut BLANK_CUT = new Cut(0, 0, 0);
+
+  /** Rules whose ids differ by a multiple of this share their odds. */
+  private static final int RULE_CONTEXTS = 8;
 
   private enum Field {
     COUNT,
@@ -30,7 +36,9 @@ final class LoggedPushModel {
     RANK,
     LATE_BEATS,
     LANE,
-    COLUMNS
+    COLUMNS,
+    FIRST_RULE,
+    LATER_RULE
   }
 
   private enum Flag {
@@ -44,11 +52,15 @@ final class LoggedPushModel {
   private final NumberModel numbers;
   private final FlagModel flags;
   private final SymbolModel symbols;
+  private final NumberModel cutCounts;
+  private final SteadyModel reaches;
+  private final SymbolModel levels;
   private final List<Form> forms = new ArrayList<>();
   private int oldestForm;
   private int lastForm;
   private int nextRank;
   private int answers;
+  private Field ruleField = Field.FIRST_RULE;
 
   LoggedPushModel(Coder coder, RecordMeter meter) {
     this.meter = meter;
@@ -56,6 +68,9 @@ final class LoggedPushModel {
     this.numbers = new NumberModel(coder, 2 * Field.values().length);
     this.flags = new FlagModel(coder, Flag.values().length);
     this.symbols = new SymbolModel(coder, FORM_BITS, 2 << FORM_BITS);
+    this.cutCounts = new NumberModel(coder, 2 << FORM_BITS);
+    this.reaches = new SteadyModel(coder, RULE_CONTEXTS);
+    this.levels = new SymbolModel(coder, StepsModel.LEVEL_BITS, RULE_CONTEXTS);
   }
 
   /** Codes those of one report. */
@@ -81,10 +96,18 @@ final class LoggedPushModel {
                 given.rank());
     nextRank = rank - 1;
     Form form = form(given.form());
+    long lateBeats =
+        form.isOfLastBeat() ? 0 : numbers.code(contextOf(Field.LATE_BEATS), given.lateBeats());
+    ruleField = Field.FIRST_RULE;
     return new LoggedPush(
-        rank,
-        form,
-        form.isOfLastBeat() ? 0 : numbers.code(contextOf(Field.LATE_BEATS), given.lateBeats()));
+        rank, form, lateBeats, cutCounts.list(2 * lastForm + answers, given.cuts(), BLANK_CUT, this::cut));
+  }
+
+  private Cut cut(Cut given) {
+    int rule = (int) numbers.code(contextOf(ruleField), given.rule());
+    ruleField = Field.LATER_RULE;
+    int context = Math.floorMod(rule, RULE_CONTEXTS);
+    return new Cut(rule, reaches.code(context, given.reachMs()), levels.code(context, given.level()));
   }
 
   private Form form(Form given) {
