@@ -21,7 +21,8 @@ public final class CountedEvents {
   private static final byte[] PREFIX = Rows.of("counted/");
 
   /** All parts of one {@link Command.Counted}. */
-  public record Whole(Command.Alert window, List<Command.CountedEvent> events, List<Command.InBlocks> inBlocks) {}
+  public record Whole(
+      Command.Alert window, List<Command.CountedEvent> events, List<Command.InBlocks> inBlocks) {}
 
   private final KeyValueStore store;
 
@@ -45,7 +46,9 @@ public final class CountedEvents {
           if (parts.size() == part.parts() && part.window().id().equals(alert.id())) {
             found.add(
                 new Whole(
-                    part.window(), parts.stream().flatMap(it -> it.events().stream()).toList(), parts.stream().flatMap(it -> it.inBlocks().stream()).toList()));
+                    part.window(),
+                    parts.stream().flatMap(it -> it.events().stream()).toList(),
+                    parts.stream().flatMap(it -> it.inBlocks().stream()).toList()));
           }
           return true;
         });

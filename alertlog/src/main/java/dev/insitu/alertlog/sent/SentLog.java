@@ -1,6 +1,5 @@
 package dev.insitu.alertlog.sent;
 
-import dev.insitu.protocol.clock.Span;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.MARKS;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 
@@ -14,6 +13,7 @@ import dev.insitu.alertlog.store.Rows;
 import dev.insitu.alertlog.store.StateHandler;
 import dev.insitu.alertlog.store.StateMaps;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.protocol.codec.CommandCodec;

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.evaluation;
 
-import org.jspecify.annotations.Nullable;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Statement;
@@ -8,6 +7,7 @@ import dev.insitu.rules.PagedList;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Cuts the events of a window into commands for the alert log. */
 public final class CountedParts {
@@ -17,11 +17,12 @@ public final class CountedParts {
   private CountedParts() {}
 
   /**
-   * What must be logged with a record that counted these events, or null. No event changes the probability
-   * of a certain hit, so its evidence is all that a revision needs. A window that is too large for
-   * the heap is not logged, so its revision needs its sites.
+   * What must be logged with a record that counted these events, or null. No event changes the
+   * probability of a certain hit, so its evidence is all that a revision needs. A window that is
+   * too large for the heap is not logged, so its revision needs its sites.
    */
-  public static @Nullable List<PushedEvent> neededWith(Command.Alert record, List<PushedEvent> counted) {
+  public static @Nullable List<PushedEvent> neededWith(
+      Command.Alert record, List<PushedEvent> counted) {
     if (record.unheard().isEmpty() || counted instanceof PagedList) {
       return null;
     }
@@ -48,7 +49,10 @@ public final class CountedParts {
     }
     Command.Alert bare = window.withoutEvidence();
     return IntStream.range(0, parts.size())
-        .mapToObj(part -> new Command.Counted(bare, part, parts.size(), parts.get(part), part == 0 ? inBlocks : List.of()))
+        .mapToObj(
+            part ->
+                new Command.Counted(
+                    bare, part, parts.size(), parts.get(part), part == 0 ? inBlocks : List.of()))
         .toList();
   }
 

@@ -37,7 +37,8 @@ public record Decision(
    *
    * @param counted what the log needs to have for a revision
    */
-  public record Raised(Command.Alert alert, long savedAfterMs, @Nullable List<PushedEvent> counted) {}
+  public record Raised(
+      Command.Alert alert, long savedAfterMs, @Nullable List<PushedEvent> counted) {}
 
   /** Some ends, of which none needs a look before this beat. */
   public record Due(Span ends, long beat) {

@@ -1,9 +1,9 @@
 package dev.insitu.coordinator.feed;
 
-import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.alertlog.sent.Keying;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.LoggedPush;
 import dev.insitu.protocol.message.LoggedPush.Form;
 import dev.insitu.protocol.message.Message.Reports;
@@ -225,7 +225,8 @@ final class PushNames {
             push.isExhibit() != isWhole(row),
             push.columns().equals(sendable(reader, row)) ? null : push.columns(),
             push.replaces()),
-        isOfLastBeat ? 0 : push.savedBeat() - beatOf(row), List.of());
+        isOfLastBeat ? 0 : push.savedBeat() - beatOf(row),
+        List.of());
   }
 
   private @Nullable Push pushOf(Reader reader, SentEvent sent, long closedBeat, LoggedPush name) {

@@ -1,14 +1,13 @@
 package dev.insitu.coordinator.sent;
 
-import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.alertlog.sent.Keying;
 import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
-import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.message.AlertCommands.InBlocks;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.SentCommands.SentEvent;
@@ -45,7 +44,8 @@ public final class BlockReferences {
   private BlockReferences() {}
 
   /** Exhibits stay spelled, since a block does not say which events are. */
-  public static Split split(List<PushedEvent> counted, Lane lane, LaneRule rule, PieceLimits limits, long nowMs) {
+  public static Split split(
+      List<PushedEvent> counted, Lane lane, LaneRule rule, PieceLimits limits, long nowMs) {
     int fewest = limits.equals(PieceLimits.USUAL) ? FEWEST_EVENTS : 1;
     // Over days the blocks may have lost an event, or may have it only with its archived columns.
     if (SentLog.keepsLong(lane) || counted.size() < fewest) {
@@ -63,8 +63,7 @@ public final class BlockReferences {
         bySite.values().stream().map(BlockReferences::referenceTo).toList());
   }
 
-  private static boolean canBeFound(
-      List<PushedEvent> own, Lane lane, LaneRule rule, long nowMs) {
+  private static boolean canBeFound(List<PushedEvent> own, Lane lane, LaneRule rule, long nowMs) {
     long units = 0;
     for (PushedEvent one : own) {
       units += rule.units(one.event());

@@ -1,22 +1,22 @@
 package dev.insitu.coordinator.verdict;
 
-import dev.insitu.coordinator.lane.LaneState;
-import dev.insitu.coordinator.sent.BlockReferences;
-import dev.insitu.coordinator.evaluation.CountedParts;
-import dev.insitu.coordinator.work.ShardEnvironment;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import java.util.Map;
-import java.util.HashMap;
-import java.util.Optional;
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.alertlog.owed.CountedEvents;
+import dev.insitu.coordinator.evaluation.CountedParts;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.lane.LaneState;
+import dev.insitu.coordinator.sent.BlockReferences;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Command;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What the alert log has of the events in an alert's window, for the sites that can't be asked. */
@@ -34,7 +34,8 @@ public final class LoggedWindow {
   /** What the blocks had for each reference that was looked up. It is empty if they lacked any. */
   private final Map<Command.InBlocks, List<PushedEvent>> referred = new HashMap<>(0);
 
-  public LoggedWindow(Command.Alert alert, LaneState lane, LaneRule member, AlertLogStateMachine log) {
+  public LoggedWindow(
+      Command.Alert alert, LaneState lane, LaneRule member, AlertLogStateMachine log) {
     this.lane = lane;
     this.member = member;
     this.alert = alert;
@@ -53,7 +54,8 @@ public final class LoggedWindow {
     }
     BlockReferences.Split split =
         environment.alertLog().catalog().level().allows(FeatureLevel.V15)
-            ? BlockReferences.split(events, lane.lane(), member, environment.limits(), lane.context().nowMs())
+            ? BlockReferences.split(
+                events, lane.lane(), member, environment.limits(), lane.context().nowMs())
             : new BlockReferences.Split(events, List.of());
     CountedParts.of(record, split.spelled(), split.references())
         .forEach(environment.proposer()::propose);
@@ -124,7 +126,14 @@ public final class LoggedWindow {
       List<Long> exhibits = spelled(whole, site).stream().map(PushedEvent::seq).toList();
       List<PushedEvent> found =
           BlockReferences.find(
-              reference, alert, exhibits, site, lane.lane(), member, log.sent(), lane.context().beatMs());
+              reference,
+              alert,
+              exhibits,
+              site,
+              lane.lane(),
+              member,
+              log.sent(),
+              lane.context().beatMs());
       if (!lacksBlocksOf(site)) {
         referred.put(reference, found);
       }
@@ -151,7 +160,10 @@ public final class LoggedWindow {
         .filter(whole -> !whole.window().unheard().contains(site.name()))
         // What was logged after a removal neither has that site's events nor says so.
         .filter(whole -> !removed.contains(site) || hasEventOf(whole, site))
-        .filter(whole -> referenceOf(whole, site).stream().noneMatch(it -> referredBy(it, whole, site).isEmpty()))
+        .filter(
+            whole ->
+                referenceOf(whole, site).stream()
+                    .noneMatch(it -> referredBy(it, whole, site).isEmpty()))
         .reduce((earlier, later) -> later)
         .orElse(null);
   }
@@ -164,7 +176,8 @@ public final class LoggedWindow {
   }
 
   private static boolean hasEventOf(CountedEvents.Whole whole, SiteId site) {
-    return referenceOf(whole, site).isPresent() || whole.events().stream().anyMatch(one -> one.event().site().equals(site.name()));
+    return referenceOf(whole, site).isPresent()
+        || whole.events().stream().anyMatch(one -> one.event().site().equals(site.name()));
   }
 
   private static boolean isCertain(Command.Alert record) {

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.verdict;
 
-import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.lane.Obligation;
@@ -10,6 +9,7 @@ import dev.insitu.coordinator.publish.Premises;
 import dev.insitu.coordinator.work.Blocker;
 import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.coordinator.work.ShardOutput;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Timeouts;
@@ -68,7 +68,11 @@ final class ProposedAlerts {
   }
 
   void propose(OpenKey key, LaneRule member, Decision.Raised raised, long readPosition) {
-    propose(key, member, raised, new Premises(readPosition, forerunnerMs(key, member.rule(), raised.alert())));
+    propose(
+        key,
+        member,
+        raised,
+        new Premises(readPosition, forerunnerMs(key, member.rule(), raised.alert())));
   }
 
   /**

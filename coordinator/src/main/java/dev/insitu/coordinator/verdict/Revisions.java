@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.verdict;
 
-import java.util.stream.Stream;
 import dev.insitu.alertlog.owed.UnrevisedAlerts;
 import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.coordinator.evaluation.CountedParts;
@@ -28,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -326,8 +326,7 @@ public final class Revisions {
     context.unheard().stream()
         .filter(site -> !isKnownInFull(task, site, context) && task.logged.has(site))
         .forEach(site -> recalled.put(site, task.logged.eventsOf(site)));
-    task.removed.forEach(
-        site -> recalled.put(site, task.logged.eventsOf(site)));
+    task.removed.forEach(site -> recalled.put(site, task.logged.eventsOf(site)));
     task.window.recall(recalled);
     if (!task.window.involves(back)) {
       ruleOut(task, back);
@@ -549,7 +548,12 @@ public final class Revisions {
   private void propose(
       Task task, Command.Alert revision, WindowFetch.Finding finding, List<SiteId> countedRemoved) {
     if (!finding.isTooLarge()) {
-      LoggedWindow.propose(revision, CountedParts.neededWith(revision, finding.counted()), task.window.lane, task.window.member, environment);
+      LoggedWindow.propose(
+          revision,
+          CountedParts.neededWith(revision, finding.counted()),
+          task.window.lane,
+          task.window.member,
+          environment);
     }
     task.ticket =
         environment.revise(task.offset, revision, task.window.member.rule(), countedRemoved);

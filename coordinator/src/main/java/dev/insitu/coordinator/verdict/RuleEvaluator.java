@@ -104,8 +104,7 @@ final class RuleEvaluator {
     if (decision != null) {
       decision
           .alerts()
-          .forEach(
-              alert -> proposals.propose(key, member, alert, input.key().readPosition()));
+          .forEach(alert -> proposals.propose(key, member, alert, input.key().readPosition()));
       requests.followNewest(owed, member, decision);
       if (decision.isUrgent()) {
         owed.ends = newest.hull(owed.ends);

@@ -217,7 +217,8 @@ public final class WindowFetch {
         recalling(pushed(), recalled).stream()
             .filter(event -> !lacking.contains(event.site()))
             .filter(event -> event.columns().covers(member.columns()))
-            .toList(), List.of());
+            .toList(),
+        List.of());
   }
 
   /** Whether one of these sites holds, or may hold, an event of the window. */

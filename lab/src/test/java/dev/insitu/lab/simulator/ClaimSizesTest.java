@@ -1,10 +1,10 @@
 package dev.insitu.lab.simulator;
 
-import dev.insitu.protocol.message.LoggedPush;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.message.LoggedPush;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;

@@ -360,7 +360,7 @@ final class Samples {
                       () ->
                           new Command.CountedEvent(
                               number(), time(), new Event(time(), text(), values()))),
- few(() -> new Command.InBlocks(text(), number(), lane(), (int) number())));
+                  few(() -> new Command.InBlocks(text(), number(), lane(), (int) number())));
       default -> loggedAlert();
     };
   }

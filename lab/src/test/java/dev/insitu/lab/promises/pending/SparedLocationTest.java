@@ -1,9 +1,9 @@
 package dev.insitu.lab.promises.pending;
 
-import dev.insitu.alertlog.owed.CountedEvents;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
+import dev.insitu.alertlog.owed.CountedEvents;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.CoordinatorMachine;
 import dev.insitu.lab.simulator.Machine;

@@ -1,14 +1,14 @@
 package dev.insitu.protocol.codec.link;
 
-import dev.insitu.protocol.message.LoggedPush.Cut;
-import dev.insitu.protocol.codec.coding.SteadyModel;
 import static dev.insitu.protocol.codec.WireException.require;
 
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
+import dev.insitu.protocol.codec.coding.SteadyModel;
 import dev.insitu.protocol.codec.coding.SymbolModel;
 import dev.insitu.protocol.message.LoggedPush;
+import dev.insitu.protocol.message.LoggedPush.Cut;
 import dev.insitu.protocol.message.LoggedPush.Form;
 import dev.insitu.protocol.message.Projection;
 import java.util.ArrayList;
@@ -100,14 +100,18 @@ final class LoggedPushModel {
         form.isOfLastBeat() ? 0 : numbers.code(contextOf(Field.LATE_BEATS), given.lateBeats());
     ruleField = Field.FIRST_RULE;
     return new LoggedPush(
-        rank, form, lateBeats, cutCounts.list(2 * lastForm + answers, given.cuts(), BLANK_CUT, this::cut));
+        rank,
+        form,
+        lateBeats,
+        cutCounts.list(2 * lastForm + answers, given.cuts(), BLANK_CUT, this::cut));
   }
 
   private Cut cut(Cut given) {
     int rule = (int) numbers.code(contextOf(ruleField), given.rule());
     ruleField = Field.LATER_RULE;
     int context = Math.floorMod(rule, RULE_CONTEXTS);
-    return new Cut(rule, reaches.code(context, given.reachMs()), levels.code(context, given.level()));
+    return new Cut(
+        rule, reaches.code(context, given.reachMs()), levels.code(context, given.level()));
   }
 
   private Form form(Form given) {
