@@ -17,6 +17,11 @@ public record Period(int bits, long number) implements Comparable<Period> {
     return bits == SHORT_BITS || bits == LATE_BITS;
   }
 
+  /** The earliest instant from which on just the same periods are not over. */
+  public static long roundDown(long timeMs) {
+    return at(SHORT_BITS, timeMs).firstMs();
+  }
+
   static Period at(int bits, long timeMs) {
     return new Period(bits, timeMs >> bits);
   }

@@ -13,11 +13,13 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -173,6 +175,7 @@ public final class SentIndex {
   private final Map<SentLog.Shelf, Map<Relevance, Chunk>> chunks = new HashMap<>();
   private final AtomicLong version = new AtomicLong();
   private final AtomicLong growth = new AtomicLong();
+  private final Map<String, AtomicLong> growthBySite = new ConcurrentHashMap<>();
   private final AtomicLong round = new AtomicLong();
 
   SentIndex(SentLog log) {
@@ -187,6 +190,15 @@ public final class SentIndex {
   /** It changes when a chunk grows. */
   public long growth() {
     return growth.get();
+  }
+
+  /** The same for one site's chunks. It has changed by the time that {@link #growth} has. */
+  public LongSupplier growthOf(String site) {
+    return counterOf(site)::get;
+  }
+
+  private AtomicLong counterOf(String site) {
+    return growthBySite.computeIfAbsent(site, unused -> new AtomicLong());
   }
 
   /** It changes when a chunk is dropped, and when the log has a new period. */
@@ -206,6 +218,7 @@ public final class SentIndex {
     for (Chunk chunk : chunks.getOrDefault(shelf, Map.of()).values()) {
       chunk.arrived.add(row);
       chunk.arrivals.incrementAndGet();
+      counterOf(shelf.site()).incrementAndGet();
       growth.incrementAndGet();
     }
   }

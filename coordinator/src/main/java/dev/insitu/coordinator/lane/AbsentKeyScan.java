@@ -74,7 +74,7 @@ public final class AbsentKeyScan {
     return Math.min(checkpoint.beat(), checkpoint.laggards().getOrDefault(site, checkpoint.beat()));
   }
 
-  public void restart(List<SiteId> absent) {
+  public void restart(Collection<SiteId> absent) {
     steps.clear();
     awaited.clear();
     for (SiteId site : absent) {

@@ -8,6 +8,8 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -45,10 +48,15 @@ final class IndexView {
   /** One site's chunks, and the index as it was when they were last completed and read. */
   private static final class Source {
     final Map<Period, Followed> chunks = new TreeMap<>();
+    final LongSupplier latestGrowth;
     long fromMs = Time.MAX_TIME;
     long version = -1;
     long growth = -1;
     boolean wasAsked;
+
+    Source(LongSupplier latestGrowth) {
+      this.latestGrowth = latestGrowth;
+    }
   }
 
   private final int shard;
@@ -58,6 +66,7 @@ final class IndexView {
   /** By number. That of a dropped chunk is free for another. */
   private final List<@Nullable Followed> followed = new ArrayList<>();
 
+  private final IntList free = new IntArrayList(0);
   private final Map<SiteId, Source> sources = new HashMap<>();
 
   /** By a key's tag, the chunks that may have it: one bit for each number modulo 64. */
@@ -73,6 +82,10 @@ final class IndexView {
   /** Those that were last asked about. */
   private Set<SiteId> sites = Set.of();
 
+  // From when on those have been read, and the index's growth by then.
+  private long sitesFromMs = Time.MAX_TIME;
+  private long growth = -1;
+
   IndexView(int shard, Keying keying, SentLog log) {
     this.shard = shard;
     this.keying = keying;
@@ -83,15 +96,22 @@ final class IndexView {
    * Reads on, so that it has all that these sites have sent from an instant on. Returns false if a
    * chunk has been dropped, and what was read from it should be forgotten.
    */
-  boolean follow(Set<SiteId> wanted, long wantedFromMs) {
+  @SuppressWarnings("ReferenceEquality") // Comparing two sets costs as much as following them.
+  boolean follow(Set<SiteId> wanted, long fromMs) {
     long latest = log.index.version();
     long grown = log.index.growth();
+    long wantedFromMs = Period.roundDown(fromMs);
+    if (wanted == sites && latest == version && grown == growth && wantedFromMs >= sitesFromMs) {
+      return true;
+    }
+    growth = grown;
+    sitesFromMs = wantedFromMs;
     boolean isIntact = latest == version || !forgetDropped();
     version = latest;
     sites = wanted;
     List<Followed> unread = new ArrayList<>(0);
     for (SiteId site : wanted) {
-      Source source = sources.computeIfAbsent(site, unused -> new Source());
+      Source source = sources.computeIfAbsent(site, unused -> new Source(log.index.growthOf(site.name())));
       source.wasAsked = true;
       if (source.version != latest || wantedFromMs < source.fromMs) {
         source.version = latest;
@@ -101,8 +121,9 @@ final class IndexView {
           source.chunks.computeIfAbsent(period, unused -> add(period, site));
         }
       }
-      if (source.growth != grown) {
-        source.growth = grown;
+      long own = source.latestGrowth.getAsLong();
+      if (source.growth != own) {
+        source.growth = own;
         unread.addAll(source.chunks.values());
       }
     }
@@ -119,7 +140,7 @@ final class IndexView {
     for (; bits != 0; bits &= bits - 1) {
       for (int i = Long.numberOfTrailingZeros(bits); i < followed.size(); i += Long.SIZE) {
         Followed one = followed.get(i);
-        if (one != null && sites.contains(one.site)) {
+        if (one != null && one.entries > 0 && sites.contains(one.site)) {
           found.add(one);
         }
       }
@@ -151,6 +172,7 @@ final class IndexView {
    */
   boolean keep(Set<SiteId> unheard) {
     boolean isIntact = log.index.version() == version || !forgetDropped();
+    sitesFromMs = Time.MAX_TIME;
     sources.forEach(
         (site, source) -> {
           if (source.wasAsked || unheard.contains(site)) {
@@ -162,11 +184,11 @@ final class IndexView {
   }
 
   private Followed add(Period period, SiteId site) {
-    int number = followed.indexOf(null);
-    if (number < 0) {
-      number = followed.size();
+    if (free.isEmpty()) {
+      free.add(followed.size());
       followed.add(null);
     }
+    int number = free.removeInt(free.size() - 1);
     SentLog.Shelf shelf = new SentLog.Shelf(period, site.name());
     Followed added = new Followed(log.index.chunkOf(shelf, keying), site, number);
     followed.set(number, added);
@@ -185,6 +207,7 @@ final class IndexView {
       withUntold.remove(one.chunk);
       withAnyKey.remove(one.chunk);
       staleEntries += one.entries;
+      free.add(one.number);
     }
     if (!dropped.isEmpty() && staleEntries > live().mapToLong(one -> one.entries).sum()) {
       staleEntries = 0;

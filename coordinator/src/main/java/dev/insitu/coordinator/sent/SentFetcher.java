@@ -273,7 +273,9 @@ public final class SentFetcher {
 
   private @Nullable Fetch begin(String site, long nowMs) {
     long loads = log.pages.loads();
-    if (log.pages.hasUnwritten(site)
+    // The first test reads no row, as a rule, and hundreds of slow sites are tried in each poll.
+    if (!log.unfetched.reach(site, Long.MIN_VALUE)
+        || log.pages.hasUnwritten(site)
         || restingMs.containsKey(site)
         || log.unfetched.rangesOf(site).isEmpty()) {
       return null;

@@ -29,7 +29,7 @@ public final class InheritedWindows {
   private boolean isSearching;
 
   /** The last sites whose absence has held the search up. */
-  private List<SiteId> awaited = List.of();
+  private Collection<SiteId> awaited = List.of();
 
   public InheritedWindows(
       Collection<LaneState> lanes, ShardEnvironment environment, Command.Checkpoint start) {
@@ -63,7 +63,7 @@ public final class InheritedWindows {
    * Owes a gap record for those that may expire before they are found. Call it before each
    * checkpoint.
    */
-  public void oweGapIfExpired(List<SiteId> absent, boolean isRescanning) {
+  public void oweGapIfExpired(Collection<SiteId> absent, boolean isRescanning) {
     awaited = absent.isEmpty() ? awaited : absent;
     // Nothing fell due before the log was founded, and its loss has a gap of its own.
     long beganMs = environment.alertLog().catalog().beganMs();

@@ -201,7 +201,7 @@ final class ShardProcessor {
     Set<String> unheardBefore = unheard;
     positions = batch.sites().positions();
     boolean begins = nowMs == Time.MAX_TIME;
-    List<SiteId> lackedBefore = progress.lacked();
+    Set<SiteId> lackedBefore = progress.lacked();
     boolean returned = progress.update(batch.sites());
     if (returned) {
       coverage.forgetPartialLookups();

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,8 +61,8 @@ final class ShardProgress {
   /** The sites that replay for no other reason. */
   private final Set<SiteId> bystanders = new HashSet<>();
 
-  private List<SiteId> absent = List.of();
-  private List<SiteId> lacked = List.of();
+  private Set<SiteId> absent = Set.of();
+  private Set<SiteId> lacked = Set.of();
   private boolean hasAskedForReplay;
   private boolean owesReplay;
 
@@ -106,21 +108,11 @@ final class ShardProgress {
 
   /** Asks for the replays that are due, and returns whether an absent site is heard again. */
   boolean update(ShardBatch.Sites sites) {
-    List<SiteId> before = absent;
+    Set<SiteId> before = absent;
     hasAskedForReplay = false;
     owesReplay = false;
-    absent =
-        sites.unheard().stream()
-            .filter(site -> Shards.contains(sites.positions().get(site.seat()).loading(), shard))
-            .toList();
-    lacked =
-        sites.unheard().stream()
-            .filter(
-                site -> {
-                  SitePosition position = sites.positions().get(site.seat());
-                  return position.unfed() || Shards.contains(position.loading(), shard);
-                })
-            .toList();
+    absent = unheardIf(sites, it -> Shards.contains(it.loading(), shard));
+    lacked = unheardIf(sites, it -> it.unfed() || Shards.contains(it.loading(), shard));
     absent.forEach(paidByFirstReplay::remove);
     boolean isSame = absent.equals(before);
     if (!isSame && !before.containsAll(absent)) {
@@ -131,6 +123,12 @@ final class ShardProgress {
     }
     owedSinceBeat.entrySet().removeIf(owed -> pay(owed.getKey(), owed.getValue(), sites));
     return !isSame && !absent.containsAll(before);
+  }
+
+  private static Set<SiteId> unheardIf(ShardBatch.Sites sites, Predicate<SitePosition> test) {
+    return sites.unheard().stream()
+        .filter(site -> test.test(sites.positions().get(site.seat())))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   /** Returns whether the site is owed nothing more. */
@@ -206,12 +204,12 @@ final class ShardProgress {
     return !absent.isEmpty();
   }
 
-  List<SiteId> absent() {
+  Set<SiteId> absent() {
     return absent;
   }
 
   /** Those, and the unfed sites. The log may have events of them that this shard has not. */
-  List<SiteId> lacked() {
+  Set<SiteId> lacked() {
     return lacked;
   }
 

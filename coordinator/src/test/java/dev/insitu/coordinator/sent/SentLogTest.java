@@ -26,6 +26,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -158,6 +159,27 @@ public class SentLogTest {
 
     view.follow(both, 0);
     assertThat(chunksWith(view, "+1")).extracting(one -> one.entries).containsExactly(1, 10);
+  }
+
+  @Test
+  void aViewOfManySitesReadsOnAtEachAndBackToALateEvent() {
+    long hourMs = 3_600_000;
+    Set<SiteId> slow = new HashSet<>();
+    for (int seat = 0; seat < 100; seat++) {
+      slow.add(new SiteId(seat, "s" + seat));
+    }
+    log.apply(block("s1", "+1", 5), block("s2", "+1", hourMs));
+    IndexView view = new IndexView(Shards.of("+1"), KEYING, log.state.sent());
+    view.follow(slow, hourMs);
+    assertThat(chunksWith(view, "+1")).extracting(it -> it.chunk.shelf.site()).containsExactly("s2");
+
+    view.follow(slow, 5);
+    log.apply(block("s0", "+1", hourMs));
+    view.follow(slow, hourMs);
+
+    assertThat(chunksWith(view, "+1"))
+        .extracting(it -> it.chunk.shelf.site())
+        .containsExactlyInAnyOrder("s0", "s1", "s2");
   }
 
   @Test
