@@ -111,7 +111,8 @@ final class IndexView {
     sites = wanted;
     List<Followed> unread = new ArrayList<>(0);
     for (SiteId site : wanted) {
-      Source source = sources.computeIfAbsent(site, unused -> new Source(log.index.growthOf(site.name())));
+      Source source =
+          sources.computeIfAbsent(site, unused -> new Source(log.index.growthOf(site.name())));
       source.wasAsked = true;
       if (source.version != latest || wantedFromMs < source.fromMs) {
         source.version = latest;

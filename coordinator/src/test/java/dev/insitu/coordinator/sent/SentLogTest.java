@@ -171,7 +171,9 @@ public class SentLogTest {
     log.apply(block("s1", "+1", 5), block("s2", "+1", hourMs));
     IndexView view = new IndexView(Shards.of("+1"), KEYING, log.state.sent());
     view.follow(slow, hourMs);
-    assertThat(chunksWith(view, "+1")).extracting(it -> it.chunk.shelf.site()).containsExactly("s2");
+    assertThat(chunksWith(view, "+1"))
+        .extracting(it -> it.chunk.shelf.site())
+        .containsExactly("s2");
 
     view.follow(slow, 5);
     log.apply(block("s0", "+1", hourMs));
