@@ -145,6 +145,23 @@ public record Join(List<Schema> sources, List<String> keyColumns) {
             .toList());
   }
 
+  /** The same for a whole row. It copies nothing, so a site tests no list for it. */
+  public Event viewOf(Schema source, Event row) {
+    List<Value> values =
+        new AbstractList<>() {
+          @Override
+          public Value get(int column) {
+            return row.value(position(source.name(), column));
+          }
+
+          @Override
+          public int size() {
+            return source.columns().size();
+          }
+        };
+    return new Event(row.time(), row.site(), values);
+  }
+
   /**
    * The row without the empty places after its own stream's last column. A row that is stored must
    * lack them, or it would seem to have the columns that its stream gains later.

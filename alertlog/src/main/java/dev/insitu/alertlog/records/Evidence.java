@@ -6,8 +6,10 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
 import dev.insitu.rules.Judge;
+import dev.insitu.rules.ListTest;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.patterns.PatternEvidence;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
@@ -115,9 +118,27 @@ public final class Evidence {
     return best.stream().map(Map.Entry::getKey);
   }
 
-  /** The alert as it is stored, with the rows of a join {@link Join#trimmed}. */
+  /**
+   * The alert as it is stored, with the rows of a join {@link Join#trimmed}, and without what its
+   * events have brought along from the lists of other rules.
+   */
   public static Command.Alert trimmed(Command.Alert alert, Rule rule) {
-    return withRows(alert, rule, Join::trimmed);
+    Set<String> lists = rule.lists();
+    List<Command.Exhibit> own =
+        alert.evidence().stream().map(it -> withAnswersOf(lists, rule.stream(), it)).toList();
+    return withRows(alert.withEvidence(own), rule, Join::trimmed);
+  }
+
+  private static Command.Exhibit withAnswersOf(Set<String> lists, Schema rows, Command.Exhibit exhibit) {
+    Event event = exhibit.event();
+    List<Value> values = new ArrayList<>(event.values());
+    for (int at = 0; at < Math.min(values.size(), rows.columns().size()); at++) {
+      ListTest test = rows.columns().get(at).test();
+      if (test != null && !lists.containsAll(test.lists())) {
+        values.set(at, Value.ABSENT);
+      }
+    }
+    return new Command.Exhibit(exhibit.seq(), new Event(event.time(), event.site(), values));
   }
 
   /** A stored alert with rows that its rule can evaluate. */

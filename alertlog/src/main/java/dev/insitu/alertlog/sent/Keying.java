@@ -11,7 +11,6 @@ import dev.insitu.rules.Join;
 import dev.insitu.rules.PartitionKey;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
-import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -50,11 +49,8 @@ public final class Keying {
       return new SentEvent(rows.name(), row, known);
     }
     Event event = join.eventOf(source, row);
-    BitSet own = new BitSet();
-    for (int column = 0; column < event.values().size(); column++) {
-      own.set(column, known.columns().get(join.position(source.name(), column)));
-    }
-    return new SentEvent(source.name(), event, new Projection(own));
+    return new SentEvent(
+        source.name(), event, known.ofSource(rows, source).upTo(event.values().size()));
   }
 
   /** The event as this keying's rules read it, if it is of one of their streams. */
@@ -63,16 +59,10 @@ public final class Keying {
     if (join == null || !rows.reads(sent.stream())) {
       return sent;
     }
-    BitSet known = new BitSet();
-    known.set(0, rows.columns().size());
-    int width = Schema.named(sent.stream(), join.sources()).orElseThrow().columns().size();
-    for (int column = 0; column < width; column++) {
-      known.set(join.position(sent.stream(), column), sent.columns().columns().get(column));
-    }
     return new SentEvent(
         rows.name(),
         rows.rowOf(sent.stream(), sent.event()),
-        new Projection(known),
+        sent.columns().inRowOf(rows, sent.stream()),
         sent.seq(),
         sent.copies());
   }

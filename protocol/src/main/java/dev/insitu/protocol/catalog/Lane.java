@@ -318,13 +318,16 @@ public final class Lane {
     return archivedColumns == null ? sent : sent.within(archivedColumns);
   }
 
-  /** Those of a pushed event's columns that surely hold what was saved. */
+  /**
+   * Those of a pushed event's columns that surely hold what was saved. An archived exhibit may get
+   * its other columns back, but not the answers of other lanes' lists.
+   */
   public Projection trusted(Event event, Projection sent, long nowMs) {
-    boolean mayBeArchived =
-        archivedColumns != null
-            && event.time() < nowMs - Time.LATEST_MS
-            && archivedColumns.covers(Projection.of(event.values()));
-    return mayBeArchived ? lasting(sent) : sent;
+    if (archivedColumns == null || event.time() >= nowMs - Time.LATEST_MS) {
+      return sent;
+    }
+    Projection present = Projection.of(event.values());
+    return archivedColumns.covers(present) ? lasting(sent) : sent.within(allColumns.and(present));
   }
 
   /** What the allowances of all sites weigh together for one rule, at most. It is below 1. */

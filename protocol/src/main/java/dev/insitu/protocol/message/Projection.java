@@ -1,6 +1,8 @@
 package dev.insitu.protocol.message;
 
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -51,6 +53,34 @@ public record Projection(BitSet columns) {
   /** Without the columns that a stream gained after it had this many. */
   public Projection upTo(int width) {
     return new Projection(columns.get(0, width));
+  }
+
+  /** Of these columns of a row, those of its event, which is of this stream. */
+  public Projection ofSource(Schema rows, Schema source) {
+    Join join = rows.join();
+    if (join == null) {
+      return this;
+    }
+    BitSet own = new BitSet();
+    for (int column = 0; column < source.columns().size(); column++) {
+      own.set(column, columns.get(join.position(source.name(), column)));
+    }
+    return new Projection(own);
+  }
+
+  /** What these columns of a stream's event tell of its row. The other streams' are missing. */
+  public Projection inRowOf(Schema rows, String stream) {
+    Join join = rows.join();
+    if (join == null) {
+      return this;
+    }
+    BitSet known = new BitSet();
+    known.set(0, rows.columns().size());
+    int width = Schema.named(stream, join.sources()).orElseThrow().columns().size();
+    for (int column = 0; column < width; column++) {
+      known.set(join.position(stream, column), columns.get(column));
+    }
+    return new Projection(known);
   }
 
   /** The values as they cross a link. */

@@ -232,7 +232,8 @@ public final class Pushes {
         cache.lane().id(),
         seq,
         exhibit,
-        exhibit ? cache.lane().allColumns() : cache.withRejecting(columns, push.saved().event()),
+        cache.withRejecting(
+            exhibit ? cache.lane().allColumns().and(columns) : columns, push.saved().event()),
         before == null ? null : before.columns(),
         push.cause());
   }

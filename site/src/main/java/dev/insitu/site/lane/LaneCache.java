@@ -210,7 +210,7 @@ public final class LaneCache {
 
   /** These columns of an event that is pushed, and its {@link RejectingColumns}. */
   public Projection withRejecting(Projection columns, Event event) {
-    return RejectingColumns.addTo(columns, event, lane, site.lanes());
+    return RejectingColumns.addTo(columns, event, lane, site);
   }
 
   public List<RuleState> rules() {

@@ -3,10 +3,15 @@ package dev.insitu.site.lane;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Join;
+import dev.insitu.rules.ListTest;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.site.log.SiteState;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -15,7 +20,8 @@ import java.util.function.Predicate;
 /**
  * While its site is cut off, a pushed event holds the windows of each rule that may read it, to go
  * by the columns that it came with. So it takes along the values by which other rules reject it:
- * numbers and missing values if those will do, and else short texts.
+ * numbers and missing values if those will do, and else short texts and choices. The answers of
+ * lists are such values too, and a rule on several streams reads the event as a row of its own.
  */
 final class RejectingColumns {
   /** Each column that is tried costs a test of the event. */
@@ -24,59 +30,88 @@ final class RejectingColumns {
   /** A longer text would fill the line with every push, for the sake of a rare cut. */
   private static final int MOST_TEXT_CHARS = 64;
 
+  /** An outcome's probability takes about as much as a text of this length. */
+  private static final int OUTCOME_CHARS = 8;
+
   /** The values that it may take along, the cheaper first. */
   private static final List<Predicate<Value>> KINDS =
       List.of(
-          value ->
-              value instanceof Value.Int
-                  || value instanceof Value.Chance
-                  || value instanceof Value.Absent,
-          value -> value instanceof Value.Text text && text.text().length() <= MOST_TEXT_CHARS);
+          value -> !(value instanceof Value.Text || value instanceof Value.Choice),
+          value -> value instanceof Value.Text && charsOf(value) <= MOST_TEXT_CHARS,
+          value -> value instanceof Value.Choice && charsOf(value) <= MOST_TEXT_CHARS);
 
-  private RejectingColumns() {}
+  private final SiteState site;
+  private final Schema stream;
+  private final Event event;
 
-  /** What it takes along may be the key of further rules, whose windows it would then hold. */
-  static Projection addTo(Projection sent, Event event, Lane own, Iterable<LaneCache> all) {
-    Projection columns = addOnce(sent, event, own, all);
-    return sent.covers(columns) ? columns : addTo(columns, event, own, all);
+  /** Columns of the stream, like all that this class keeps. */
+  private Projection known;
+
+  private RejectingColumns(SiteState site, Schema stream, Event event, Projection known) {
+    this.site = site;
+    this.stream = stream;
+    this.event = event;
+    this.known = known;
   }
 
-  private static Projection addOnce(
-      Projection sent, Event event, Lane own, Iterable<LaneCache> all) {
-    Projection key = new Projection(own.key().columns());
-    Projection columns = sent;
-    Projection known = sent.and(key);
-    for (LaneCache cache : all) {
-      Lane lane = cache.lane();
-      if (lane.plan() != Plan.CENTRAL
-          && lane.stream().name().equals(own.stream().name())
-          && known.covers(new Projection(lane.key().columns()))
-          && lane.hasKey(event)) {
-        for (LaneRule rule : lane.members()) {
-          if (rule.reads(event.time()) && !known.covers(rule.columns())) {
-            columns = columns.and(rejecting(rule, event, known, own.allColumns()));
-            known = known.and(columns);
+  /** Takes and returns columns of a row of the lane. */
+  static Projection addTo(Projection sent, Event row, Lane own, SiteState site) {
+    Schema rows = own.stream();
+    Join join = rows.join();
+    Schema stream = join == null ? rows : join.sourceOf(row).orElseThrow();
+    Projection given = sent.and(new Projection(own.key().columns())).ofSource(rows, stream);
+    RejectingColumns all =
+        new RejectingColumns(site, stream, join == null ? row : join.viewOf(stream, row), given);
+    // What it takes along may be the key of further rules, whose windows it would then hold.
+    for (Projection before = null; !all.known.equals(before); ) {
+      before = all.known;
+      site.lanes().forEach(cache -> all.addFor(cache.lane()));
+    }
+    if (given.covers(all.known)) {
+      return sent;
+    }
+    BitSet added = new BitSet();
+    all.known.columns().stream()
+        .filter(column -> !given.columns().get(column))
+        .forEach(column -> added.set(all.positionIn(rows, column)));
+    return sent.and(new Projection(added));
+  }
+
+  private void addFor(Lane lane) {
+    Schema rows = lane.stream();
+    if (lane.plan() == Plan.CENTRAL || !rows.reads(stream.name())) {
+      return;
+    }
+    Event row = rows.rowOf(stream.name(), event);
+    Projection inRow = known.inRowOf(rows, stream.name());
+    if (inRow.covers(new Projection(lane.key().columns())) && lane.hasKey(row)) {
+      for (LaneRule rule : lane.members()) {
+        if (rule.reads(row.time()) && !inRow.covers(rule.columns())) {
+          Projection more = rejecting(rule, rows, row);
+          if (!known.covers(more)) {
+            known = known.and(more);
+            inRow = known.inRowOf(rows, stream.name());
           }
         }
       }
     }
-    return columns;
   }
 
   /** There are none if the known ones reject it already, or if no others would. */
-  private static Projection rejecting(
-      LaneRule rule, Event event, Projection known, Projection allowed) {
+  private Projection rejecting(LaneRule rule, Schema rows, Event row) {
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
     BitSet more = new BitSet();
     Projection added = new Projection(more);
-    BooleanSupplier mayPass = () -> rule.mayPassTests(event, known.and(added), work);
+    BooleanSupplier mayPass =
+        () -> rule.mayPassTests(row, known.and(added).inRowOf(rows, stream.name()), work);
     if (!mayPass.getAsBoolean()) {
       return added;
     }
+    BitSet read = rule.columns().ofSource(rows, stream).columns();
     for (Predicate<Value> kind : KINDS) {
       int before = more.cardinality();
-      rule.columns().columns().stream()
-          .filter(column -> allowed.columns().get(column) && !known.columns().get(column))
+      read.stream()
+          .filter(column -> !known.columns().get(column) && mayGo(column))
           .filter(column -> kind.test(event.values().get(column)))
           .limit(MOST_TRIED)
           .forEach(more::set);
@@ -90,5 +125,27 @@ final class RejectingColumns {
     }
     more.clear();
     return added;
+  }
+
+  /** The log keeps what is sent, so a list's answer may go only if it will never change. */
+  private boolean mayGo(int column) {
+    if (column >= Math.min(stream.columns().size(), event.values().size())) {
+      return false;
+    }
+    ListTest test = stream.columns().get(column).test();
+    return test == null
+        || site.catalog().level().allows(FeatureLevel.V15) && site.lists().areFinal(test.lists());
+  }
+
+  private int positionIn(Schema rows, int column) {
+    Join join = rows.join();
+    return join == null ? column : join.position(stream.name(), column);
+  }
+
+  private static int charsOf(Value value) {
+    if (value instanceof Value.Choice choice) {
+      return choice.outcomes().stream().mapToInt(it -> OUTCOME_CHARS + charsOf(it.value())).sum();
+    }
+    return value instanceof Value.Text text ? text.text().length() : 0;
   }
 }

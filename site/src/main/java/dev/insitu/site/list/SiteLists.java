@@ -104,6 +104,11 @@ public final class SiteLists {
                 !filled.contains(name) || (lists.containsKey(name) && lists.get(name).isFilled()));
   }
 
+  /** Whether the answers of these lists to an event will never change, as at a first filling. */
+  public boolean areFinal(List<String> names) {
+    return names.stream().allMatch(name -> filled.contains(name) && named(name).isFilled());
+  }
+
   /** The event with this number, whose hidden columns are worked out when they are first read. */
   public Event answering(Schema stream, long seq, Event event) {
     return answering(stream, list -> contentsAt(list, seq), event);
