@@ -75,7 +75,10 @@ record CatalogMerge(
     return stamp == null ? Time.MIN_TIME : stamp.getRequestedMs();
   }
 
-  /** A name that a full list lacks may have been changed as late as the list's oldest. */
+  /**
+   * A name that a full list lacks may have been changed as late as the list's oldest. But the lost
+   * log can't have deleted a rule that it never learnt of.
+   */
   RuleStamp lostStamp(String name) {
     List<RuleStamp> stamps = lost.extras().getStampsList();
     return stamps.stream()
@@ -83,11 +86,20 @@ record CatalogMerge(
         .findAny()
         .orElseGet(
             () ->
-                stamps.size() >= MOST_STAMPS
+                stamps.size() >= MOST_STAMPS && !hasMissedChangeOf(name)
                     ? stamps.get(stamps.size() - 1)
                     : RuleStamp.newBuilder()
                         .setRequestedMs(Time.MIN_TIME)
                         .setChangedMs(Time.MIN_TIME)
                         .build());
+  }
+
+  /** Whether this log's form of a rule is from the span that the lost log had lost in its turn. */
+  private boolean hasMissedChangeOf(String name) {
+    RuleStamp stamp = ownStamps.get(name);
+    return stamp != null
+        && lost.level().allows(FeatureLevel.V15)
+        && lost.recoveredMs() < stamp.getChangedMs()
+        && stamp.getChangedMs() < lost.beganMs();
   }
 }

@@ -56,14 +56,21 @@ class TwoLossesTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "A name that a full list of stamps lacks may have been deleted.",
-      withExceptions = KnownBug.class)
   void soItDoesAfterThousandsOfOtherChanges() {
-    List<String> texts = newRulesAfterTwoLosses(CatalogMerge.MOST_STAMPS);
+    assertThat(newRulesAfterTwoLosses(CatalogMerge.MOST_STAMPS)).containsOnly(CHANGED);
+  }
 
-    assertThat(texts).isSubsetOf(CHANGED, DELETED);
-    KnownBug.breaks(() -> assertThat(texts).containsOnly(CHANGED));
+  @Test
+  @Tag("slow")
+  void aDeletionThatHasLeftTheCatalogStillHoldsAgainstARuleThatItsLogKnew() {
+    AlertLogStateMachine first = emptied(FeatureLevel.NEWEST);
+    put(first, "kept", CHANGED);
+    AlertLogStateMachine second = emptied(FeatureLevel.NEWEST);
+    apply(second, new Command.Recover(first.catalog(), 0, ++nowMs));
+    apply(second, new Command.DeleteRule("kept", ++nowMs));
+    changeOthers(second, CatalogMerge.MOST_STAMPS);
+
+    assertThat(merged(FeatureLevel.NEWEST, first, second)).isEqualTo(DELETED);
   }
 
   private List<String> textsAfterTwoLosses(FeatureLevel level, int otherNames) {
@@ -86,17 +93,21 @@ class TwoLossesTest {
 
     AlertLogStateMachine second = emptied(level);
     apply(second, new Command.Recover(stale, 0, ++nowMs));
-    for (int other = 0; other < otherNames; other++) {
-      put(second, "other" + other, text("other" + other, 2));
-      apply(second, new Command.DeleteRule("other" + other, ++nowMs));
+    changeOthers(second, otherNames);
+
+    return List.of(merged(level, first, second), merged(level, second, first));
+  }
+
+  private void changeOthers(AlertLogStateMachine log, int names) {
+    for (int other = 0; other < names; other++) {
+      put(log, "other" + other, text("other" + other, 2));
+      apply(log, new Command.DeleteRule("other" + other, ++nowMs));
       if (other % 20 == 19) {
         // Deleted rules count against the limits until they expire.
         nowMs += 2 * Time.KEPT_MS;
-        apply(second, TestLog.settled(nowMs));
+        apply(log, TestLog.settled(nowMs));
       }
     }
-
-    return List.of(merged(level, first, second), merged(level, second, first));
   }
 
   private String merged(FeatureLevel level, AlertLogStateMachine one, AlertLogStateMachine other) {
