@@ -143,7 +143,10 @@ public final class GapTracker {
   }
 
   /** No event that was reported since this beat, and that still waits for the site, is older. */
-  private long oldestSince(long beat, SiteId site, long nowMs) {
+  private long oldestSince(long sinceBeat, SiteId site, long nowMs) {
+    // Without a checkpoint, a replay is since the beginning of time. But nothing was reported
+    // before the log began, or else its loss has a gap of its own.
+    long beat = Math.max(sinceBeat, topology.beatOf(alertLog.catalog().beganMs()));
     if (beat < topology.beatOf(Lateness.heldFromMs(alertLog.catalog().streams(), nowMs))
         || beat > topology.beatOf(nowMs)) {
       return Time.MIN_TIME;
@@ -160,7 +163,8 @@ public final class GapTracker {
   /**
    * No scan tells of settled events. But those of a key that is still open were waiting for an
    * unheard site when they were settled, so the last owner has put them into that site's debt. That
-   * is this site, or one that has not been settled since the key opened.
+   * is this site, or one that has not been settled since the key opened. If the log has dropped
+   * that debt, they were at most as late as a site takes them.
    */
   private long oldestSettled(long beat, SiteId site) {
     return streams.all().stream()
@@ -169,7 +173,7 @@ public final class GapTracker {
         .mapToLong(alertLog::owedFromMs)
         .filter(owedMs -> owedMs < Time.MAX_TIME)
         .min()
-        .orElse(Time.MIN_TIME);
+        .orElse(topology.timeOf(beat) - Time.LATEST_MS - MINUTE_MS);
   }
 
   /**

@@ -12,6 +12,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.work.MemoryBudget;
 import dev.insitu.coordinator.work.ShardEnvironment;
+import dev.insitu.coordinator.work.ShardOutput;
 import dev.insitu.coordinator.work.Workers;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
@@ -27,6 +28,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The lead of a team hears its one site without a break, and owns none of the shards in question.
@@ -144,13 +147,52 @@ class GapTrackerTest implements Workers {
 
   @Test
   void soDoesTheGapForAllOfItsDisks() {
-    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, List.of(), List.of(), nowMs, FeatureLevel.V12));
+    found();
     register(Time.MAX_TIME);
     nowMs += MINUTE_MS;
 
     register(0);
 
     assertThat(firstGap().fromMs()).isEqualTo(START_MS - Time.EVALUATED_MS);
+  }
+
+  /** A replay without a checkpoint opens a key's ends from the beginning of time. */
+  @Test
+  void aYoungClusterOwesNoGapForSuchEnds() {
+    found();
+    passMinute();
+    gaps.onScanned(streams.of(SITE), 1, nowMs);
+
+    awaitAllEndsSince(Message.Scan.EVERYTHING);
+    passMinutesWithLog(1, Shards.ALL);
+
+    assertThat(log.records().nextOffset()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, false", "10, true"})
+  void settledEventsOfAKeyThatIsStillOpenGetAGapOnlyIfTheyMayHaveExpired(
+      int minutes, boolean mayHave) {
+    found();
+    passMinutesWithLog(70, Shards.ALL);
+    long sinceBeat = TOPOLOGY.beatOf(nowMs - MINUTE_MS / 2) - 1;
+    long oldestMs = TOPOLOGY.timeOf(sinceBeat) - Time.LATEST_MS;
+    passMinutesWithLog(minutes, Shards.ALL);
+    gaps.onScanned(streams.of(SITE), 1, nowMs);
+
+    awaitAllEndsSince(sinceBeat);
+    passMinutesWithLog(1, Shards.ALL);
+
+    assertThat(log.records().nextOffset()).isEqualTo(mayHave ? 1 : 0);
+    assertThat(log.hasGap("s0", oldestMs, oldestMs)).isEqualTo(mayHave);
+  }
+
+  private void awaitAllEndsSince(long beat) {
+    gaps.onPending(new ShardOutput.Pending(SITE, Time.MIN_TIME, nowMs, beat, 0), nowMs);
+  }
+
+  private void found() {
+    apply(new Command.Found("c0", 1, Plan.ADAPTIVE, List.of(), List.of(), nowMs, FeatureLevel.V12));
   }
 
   private void register(long lostFromMs) {
