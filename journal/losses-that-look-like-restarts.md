@@ -22,5 +22,7 @@ They would have to sign a digest of each version, as they sign the catalog. Site
 ## What an earlier fix leaves
 
 At level 8 [a catalog has no stamps](stale-catalog-passed-on.md#merging-name-by-name), and that level must replay as it always has. `insitu upgrade` ends that. From level 15 a catalog has the stamp of every rule in force. Those of all deleted names would make it grow without bound, so a name that it lacks may have been deleted as late as its 2,000th change.
+That took a new rule for deleted which only a cut-off site knew. But a catalog also tells which span its own log had lost, and it can't have deleted a rule from there, so such a rule now stays (`TwoLossesTest`).
+In the other order of the two catalogs, a rule whose deletion has left the list has always come back. A filter of the deleted names would only put that off until it is full.
 
 Without [the old authority's certificate](new-authority.md#what-is-left), coordinators that have lost their log can't tell a site's catalog from a forged one.

@@ -39,8 +39,7 @@ Under `QUIET`, an evaluation stops at the first hit that lacks an exhibit. It no
 A key's 100 late matches of five calls took 9.0 s, and take 0.9 s. With one, two or twenty calls each, or under another plan, they had come within a second anyway, so our first test showed nothing.
 
 ## What is left
-- An owner that came during the cut knows no ceiling. Nor does a ceiling help if it is above nothing, or if the event came in the site's last second. That matters only if a list, a long text or an uncertain text rules the event out, as in 970000007709, since other such values go along with it. A push would have to [name the rules that reject it](one-record-of-what-was-sent.md#an-event-that-another-rule-rejects).
-- Seed 20960003300007 loses an alert that way. A site had sent an event whole for another key, but without the answers of lists, and was then down for two hours. Answers of filled lists could go along, but an exhibit's columns are fixed for its lane, and a push takes nothing along for a join. Not built.
+- An owner that came during the cut knows no ceiling. Nor does a ceiling help if it is above nothing, or if the event came in the site's last second. That matters only if a long text rules the event out, since [other such values go along with it](#lists-choices-and-joins). A push would have to [name the rules that reject it](one-record-of-what-was-sent.md#an-event-that-another-rule-rejects).
 - A stand-in never lapses if its site was cut off within about a second of it. On real nodes, a takeover [stretched that to 7 s](promises.md#check-16).
 - A key's status can say `pending` for a mark that no longer holds its alerts.
 - We tried nothing new for `SlowSiteTest`, `BrokenLinkTest`, `ManyRulesTest` or `RisingAllowanceTest`. The last can't be mended by keeping allowances down during a load, since it demands that one rises.
@@ -53,3 +52,20 @@ That did not mend the seed, whose event had come as a row of a join, which takes
 The checker allowed that only between rules on the same rows, and now reads a join's row as the event of its stream.
 
 We expected the same cause in seed 2000800020068, and were wrong. There the event had been sent under another key, before the rule was put. That hold remains, and the checker still reports it.
+
+## Lists, choices and joins
+Seed 20960003300007 lost an alert. A site had sent an event whole for a rule of three days, and was then down for two hours. A pattern on two streams had a match elsewhere, whose window had that event.
+Only a list ruled it out, and three things kept that answer at the site: no push carried another lane's answers, an exhibit's columns were fixed, and nothing went along for a rule on another row type.
+
+| option | why not, or why |
+| --- | --- |
+| Give up a doubtful hold just before its window expires | It would cover long texts too. But it gives a verdict on a window with a sent event, which the promise forbids if that event is relevant, and the alert would still be an hour late. Not built. |
+| The owner looks the value up in its own copy of the list | It does not know which version the site had when it saved the event. Not built. |
+| **`RejectingColumns` works on the stream's event, whatever the row types, and for exhibits too** | Chosen. No format changes. |
+
+- A list's answer goes along only once the list is filled, since the first filling changes earlier answers, and the log would keep the wrong one.
+- An archived event has lost those answers, though a restatement still names them. So an old push's missing answers are not believed (`Lane.trusted`).
+- An alert's evidence would have shown other rules' lookups. They are taken out when it is proposed.
+- A choice goes along as a text does, if it is as short.
+
+Eleven of the 17 cases of `RejectedEventTest` failed before. The example rules have no list, choice or join, so their pushes are the same.
