@@ -129,7 +129,8 @@ public final class Evidence {
     return withRows(alert.withEvidence(own), rule, Join::trimmed);
   }
 
-  private static Command.Exhibit withAnswersOf(Set<String> lists, Schema rows, Command.Exhibit exhibit) {
+  private static Command.Exhibit withAnswersOf(
+      Set<String> lists, Schema rows, Command.Exhibit exhibit) {
     Event event = exhibit.event();
     List<Value> values = new ArrayList<>(event.values());
     for (int at = 0; at < Math.min(values.size(), rows.columns().size()); at++) {

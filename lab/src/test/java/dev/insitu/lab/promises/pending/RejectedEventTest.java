@@ -107,7 +107,8 @@ class RejectedEventTest {
   }
 
   private static Stage stageOf(String sender, String reader) {
-    Stage stage = new Stage(STREAMS + "CREATE RULE sender" + sender + "CREATE RULE reader" + reader);
+    Stage stage =
+        new Stage(STREAMS + "CREATE RULE sender" + sender + "CREATE RULE reader" + reader);
     stage.pass(2_000);
     return stage;
   }
