@@ -270,7 +270,7 @@ class EntryModelTest {
               CommandCodec.encode(
                   List.of(new Command.Counted(alert.withoutEvidence(), 0, 1, events), alert)));
     }
-    assertThat(bothBytes).isLessThan(aloneBytes * 5 / 4);
+    assertThat(bothBytes).isLessThan(aloneBytes * 11 / 10);
   }
 
   /** More of them than are remembered, so that the ring wraps. */

@@ -62,6 +62,7 @@ final class AlertModel {
 
   private final Coder coder;
   private final FlagModel isRevision;
+  private final FlagModel isAsCounted;
   private final FlagModel isKey;
   private final NumberModel numbers;
   private final SteadyModel versions;
@@ -87,6 +88,9 @@ final class AlertModel {
    */
   private List<Exhibit> counted = List.of();
 
+  /** Their window, which that alert mostly repeats. */
+  private @Nullable Alert countedWindow;
+
   /** The time of the exhibit that was coded last, and how many of this alert's have been. */
   private long laterMs;
 
@@ -99,6 +103,7 @@ final class AlertModel {
     this.hasSeq = new FlagModel(coder, 1);
     this.beatsMs = new SteadyModel(coder, 1);
     this.isRevision = new FlagModel(coder, 1);
+    this.isAsCounted = new FlagModel(coder, 1);
     this.isKey = new FlagModel(coder, MAX_COLUMNS);
     this.numbers = new NumberModel(coder, Field.values().length);
     this.versions = new SteadyModel(coder, 1);
@@ -110,6 +115,13 @@ final class AlertModel {
   }
 
   Alert code(Alert given) {
+    Alert window = countedWindow;
+    countedWindow = null;
+    if (window != null && isAsCounted.code(0, window.equals(with(given, List.of())))) {
+      coder.share(window.key());
+      coder.allocate(window.unheard().size(), VALUE_BYTES);
+      return with(window, evidence(new Value.Text(window.key()), window.endMs(), given.evidence()));
+    }
     String key = keys.code(0, given.key());
     asOfMs = number(Field.AS_OF, asOfMs, given.asOfMs());
     long endMs = number(Field.END, asOfMs, given.endMs());
@@ -127,8 +139,14 @@ final class AlertModel {
         evidence(new Value.Text(key), endMs, given.evidence()));
   }
 
+  /** Only what this class codes. */
+  private static Alert with(Alert of, List<Exhibit> evidence) {
+    return new Alert(of.revision(), of.rule(), of.version(), of.stream(), of.key(), of.endMs(), of.probability(), of.asOfMs(), of.raisedAtMs(), of.unheard(), evidence);
+  }
+
   Command.Counted code(Command.Counted given) {
     Alert window = code(given.window());
+    countedWindow = coder.format() < FeatureLevel.V15.linkFormat() ? null : with(window, List.of());
     long part = number(Field.PART, 0, given.part());
     long parts = number(Field.PART, part + 1, given.parts());
     long lastBeat = given.events().stream().mapToLong(CountedEvent::savedBeat).reduce(1, Math::max);
