@@ -275,6 +275,31 @@ class RevisionTest {
   }
 
   @Test
+  void anAlertMayReferToEventsWhoseBlocksARestoredLogHadLost() {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"));
+    stage.pass(5_000);
+    int length = stage.world.alertLog.length();
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    stage.call("s1", 200, 0.02);
+    stage.pass(60_000);
+    stage.restoreLog(length);
+    stage.pass(60_000);
+    assertThat(stage.active().coordinator().alertLog().counted().of(stage.alerts().get(0)))
+        .singleElement()
+        .satisfies(whole -> assertThat(whole.inBlocks()).hasSize(1));
+    stage.cut("s1");
+    takeOver();
+    stage.heal("s0");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s0"), List.of());
+  }
+
+  @Test
   void aRevisionThatWaitsForASiteIsNotEvaluatedAgainMeanwhile() {
     stage = new Stage(COSTLY_RULES);
     stage.cut("s0");
