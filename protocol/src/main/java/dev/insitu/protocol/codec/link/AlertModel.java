@@ -141,7 +141,18 @@ final class AlertModel {
 
   /** Only what this class codes. */
   private static Alert with(Alert of, List<Exhibit> evidence) {
-    return new Alert(of.revision(), of.rule(), of.version(), of.stream(), of.key(), of.endMs(), of.probability(), of.asOfMs(), of.raisedAtMs(), of.unheard(), evidence);
+    return new Alert(
+        of.revision(),
+        of.rule(),
+        of.version(),
+        of.stream(),
+        of.key(),
+        of.endMs(),
+        of.probability(),
+        of.asOfMs(),
+        of.raisedAtMs(),
+        of.unheard(),
+        evidence);
   }
 
   Command.Counted code(Command.Counted given) {
