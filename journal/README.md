@@ -88,6 +88,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [The independent check](independent-check.md), and [a hostile review](review-of-the-cores.md).
 - [The rig](rig.md), which gives real coordinators the load of 400 sites on one machine.
 - [The layout, and tests side by side](tests-side-by-side.md).
+- [A manual that stands without the journal](the-manual.md).
 
 **The language**
 - [Filters for a larger language](implied-filters.md), from the simple rules that a rule implies. Later, [sums of fractions](sums-of-fractions.md).
