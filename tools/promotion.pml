@@ -10,7 +10,8 @@
  *
  * Each of these switches off one part: NO_WARMTH_CHECK, NO_FAILURE_CHECK, NO_PROMOTION,
  * NO_NEW_STANDBY, NO_TURNS, NO_VOUCHING. Members come only with JOINS, and then there are
- * NO_BALANCE_CHECK and NO_REBALANCING too.
+ * NO_BALANCE_CHECK, NO_REBALANCING and NO_FRESH_VOTES too. With NO_ORDER, a team may take an old
+ * heartbeat of the active one for news, as when a member that was paused passes it on.
  */
 #ifndef FAULTS
 #define FAULTS 3
@@ -87,6 +88,10 @@ active [3] proctype team() {
   do
   :: d_step { !me.dead && ISNEWS(NEXT) -> hear(NEXT) }
   :: d_step { !me.dead && ISNEWS(LAST) -> hear(LAST) }
+#ifdef NO_ORDER
+  :: d_step { !me.dead && me.activeTeam != _pid && seen(me.activeTeam).epoch == me.epoch && me.epoch > 0 ->
+       seen(me.activeTeam).whole = 0 }
+#endif
   :: d_step { !me.dead && me.whole && faults < FAULTS -> faults++; me.whole = 0; me.unbalanced = 0 }
 #ifdef JOINS
   :: d_step { !me.dead && me.whole && !me.unbalanced && faults < FAULTS -> faults++; me.unbalanced = 1 }
@@ -123,7 +128,11 @@ active [3] proctype team() {
      }
 #endif
   :: d_step {
-       !me.dead && me.missesActive && seen(THIRD).missesActive && FIRST_IN_LINE -> takeOver()
+       (!me.dead && me.missesActive && seen(THIRD).missesActive && FIRST_IN_LINE
+#ifndef NO_FRESH_VOTES
+       && seen(THIRD).epoch == me.epoch && seen(THIRD).turn == me.turn
+#endif
+       ) -> takeOver()
      }
 #ifndef NO_NEW_STANDBY
   :: d_step {

@@ -149,11 +149,23 @@ final class ActiveLocationElector {
         position ->
             position == own
                 || locations.get(position).isAlive()
-                    && !locations.get(position).members().get(0).hearsActive();
+                    && isVote(locations.get(position).members().get(0));
     return topology.isMajority(agrees)
         && best(locations, Comparator.comparing(Location::isStandby))
             .filter(next -> next.position() == own)
             .isPresent();
+  }
+
+  /**
+   * One that has yet to hear of the latest epoch or standby may then find itself next in line, and
+   * both would take over. It hears of them from this location's next heartbeat.
+   */
+  private boolean isVote(MemberStatus other) {
+    boolean isBehind =
+        other.epoch() < epoch
+            || other.activeLocation() == active
+                && LATER_CHOICE.compare(other.standby(), standby) < 0;
+    return !other.hearsActive() && (active == MemberStatus.NONE || !isBehind);
   }
 
   /**

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.liveness;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.MemberStatus;
+import dev.insitu.protocol.message.Message;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -38,7 +39,11 @@ final class HeartbeatTable {
   private static final long VOTE_MS = 7 * Timeouts.HEARTBEAT_INTERVAL_MS / 4;
 
   /** The statuses that came in one heartbeat. The first is its sender's. */
-  private record Heard(List<MemberStatus> members, long atMs, long slackMs) {}
+  private record Heard(Message.Heartbeat heartbeat, String via, long atMs, long slackMs) {
+    List<MemberStatus> members() {
+      return heartbeat.members();
+    }
+  }
 
   private final Supplier<Topology> topology;
   private final int location;
@@ -75,13 +80,29 @@ final class HeartbeatTable {
     return covered == location;
   }
 
+  /**
+   * Whether a later heartbeat of the same distant location has just come by another way. A teammate
+   * that has stood still passes on all that was waiting for it, and an old epoch or an old vote
+   * would look like a fresh failure. On one way the order is kept, whatever the clocks do.
+   */
+  boolean isOvertaken(int from, String via, Message.Heartbeat heartbeat) {
+    Heard later = distant.get(from);
+    return later != null
+        && nowMs - later.atMs() <= IDLE_TIMEOUT_MS
+        && later.heartbeat().tick() != Message.Heartbeat.UNTIMED
+        && later.heartbeat().tick() > heartbeat.tick()
+        && !(later.via().equals(via)
+            && later.members().get(0).node().equals(heartbeat.members().get(0).node()));
+  }
+
   /** Notes a heartbeat of a member of this location, or of a whole other location. */
-  void put(int from, List<MemberStatus> members) {
+  void put(int from, String via, Message.Heartbeat heartbeat) {
+    List<MemberStatus> members = heartbeat.members();
     long slackMs = 0;
     for (MemberStatus member : members) {
       slackMs = Math.max(slackMs, member.slackMs());
     }
-    Heard heard = new Heard(members, nowMs, slackMs);
+    Heard heard = new Heard(heartbeat, via, nowMs, slackMs);
     if (from == location) {
       near.put(members.get(0).node(), heard);
       if (members.get(0).seat().draining()) {

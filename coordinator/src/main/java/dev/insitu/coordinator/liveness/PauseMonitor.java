@@ -24,12 +24,17 @@ public final class PauseMonitor {
    */
   public boolean tick(long nowMs) {
     long elapsedMs = Math.max(0, nowMs - lastMs);
-    boolean expired = elapsedMs > Slack.FAULT_MS + slackMs();
+    boolean expired = hasExpired(nowMs);
     lastMs = nowMs;
     awakeMs += Math.min(elapsedMs, Timeouts.HEARTBEAT_INTERVAL_MS / 2);
     slack.pass(elapsedMs);
     slack.onStall(elapsedMs);
     return expired;
+  }
+
+  /** What a {@link #tick} would return now. */
+  boolean hasExpired(long nowMs) {
+    return nowMs - lastMs > Slack.FAULT_MS + slackMs();
   }
 
   /** For how long the thread has been running. */

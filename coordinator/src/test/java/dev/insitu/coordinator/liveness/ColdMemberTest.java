@@ -58,7 +58,7 @@ class ColdMemberTest {
           public void send(String to, Message message) {
             LivenessTracker receiver = running.get(to);
             if (receiver != null) {
-              deliveries.add(() -> receiver.receive(node, message));
+              deliveries.add(() -> receiver.receive(node, message, nowMs));
             }
           }
 

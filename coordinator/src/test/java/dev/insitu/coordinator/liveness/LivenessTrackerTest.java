@@ -107,7 +107,7 @@ class LivenessTrackerTest {
       for (Sent sent; (sent = inFlight.poll()) != null; ) {
         LivenessTracker receiver = trackers.get(sent.to());
         if (receiver != null && !sent.from().equals(cutOff) && !sent.to().equals(cutOff)) {
-          receiver.receive(sent.from(), sent.message());
+          receiver.receive(sent.from(), sent.message(), nowMs);
         }
       }
     }

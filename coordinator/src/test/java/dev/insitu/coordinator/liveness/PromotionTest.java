@@ -164,6 +164,18 @@ class PromotionTest {
   }
 
   @Test
+  void whatHasQueuedUpDuringALeadsPauseMisleadsNoTeammate() {
+    teams.paused.add("a0");
+    teams.pass(1_500);
+    teams.paused.clear();
+    for (int step = 0; step < 40; step++) {
+      teams.pass(10);
+      assertThat(teams.tracker("a1").standby().active()).isEqualTo("b");
+      assertThat(teams.tracker("a1").view().standby().members()).containsExactly("a1", "a2");
+    }
+  }
+
+  @Test
   void aBrokenLinkBetweenTeammatesMovesTheWorkOnce() {
     teams.loses = (from, to) -> (from + to).matches("a1a2|a2a1");
     teams.pass(SETTLED_MS);

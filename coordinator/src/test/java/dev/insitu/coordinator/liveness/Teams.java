@@ -5,6 +5,8 @@ import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.MemberStatus;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -30,6 +32,7 @@ final class Teams {
   /** One run of a coordinator. */
   final class Member {
     final LivenessTracker tracker;
+    private final Queue<Sent> unread = new ArrayDeque<>();
     private long held = Shards.NONE;
     private long loadedMs = nowMs + LOAD_MS;
 
@@ -113,6 +116,7 @@ final class Teams {
 
   void pass(long spanMs) {
     for (long untilMs = nowMs + spanMs; nowMs < untilMs; nowMs += STEP_MS) {
+      wake();
       running.forEach(
           (node, member) -> {
             if (!paused.contains(node)) {
@@ -122,12 +126,24 @@ final class Teams {
           });
       while (!inFlight.isEmpty() && inFlight.peek().dueMs() <= nowMs) {
         Sent next = inFlight.remove();
-        if (running.containsKey(next.to())
-            && !paused.contains(next.to())
-            && !loses.test(next.from(), next.to())) {
-          tracker(next.to()).receive(next.from(), next.message());
+        if (running.containsKey(next.to()) && !loses.test(next.from(), next.to())) {
+          running.get(next.to()).unread.add(next);
+          read(next.to());
         }
       }
+    }
+  }
+
+  /** One that has been paused reads what has queued up before it polls, as a real one may. */
+  private void wake() {
+    running.keySet().forEach(this::read);
+  }
+
+  private void read(String node) {
+    Member member = running.get(node);
+    while (!paused.contains(node) && !member.unread.isEmpty()) {
+      Sent next = member.unread.remove();
+      member.tracker.receive(next.from(), next.message(), nowMs);
     }
   }
 

@@ -97,7 +97,7 @@ public final class CoordinatorMachine extends Machine implements Workers {
   @Override
   void handle(String from, Message message) {
     if (LivenessTracker.handles(message)) {
-      coordinator.liveness().receive(from, message);
+      coordinator.liveness().receive(from, message, countedMs());
     } else if (clock().isUsable()) {
       world.listener.received(this, from, message);
       if (world.standbyAudit != null) {

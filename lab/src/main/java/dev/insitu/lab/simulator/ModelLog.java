@@ -48,6 +48,9 @@ public final class ModelLog {
     long levelMs = Time.MIN_TIME;
   }
 
+  /** Each commit takes so much longer. */
+  public long slowMs;
+
   final Partition partition;
   private final World world;
   private final SplittableRandom random;
@@ -226,7 +229,7 @@ public final class ModelLog {
     long proposedIn = term;
     long arrivalMs = hopMs(from, voter) + hopMs(voter, to);
     Optional<Machine> spared = sparedBy(to).filter(it -> Abridging.isAbridgeable(entry));
-    long commitMs = quorumRoundTripMs(to, spared);
+    long commitMs = quorumRoundTripMs(to, spared) + slowMs;
     traffic.ifPresent(calls -> meter(calls, voter, entry, spared, arrivalMs, commitMs));
     partition.timeline.after(
         arrivalMs + commitMs,

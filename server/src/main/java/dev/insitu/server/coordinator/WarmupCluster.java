@@ -247,7 +247,7 @@ final class WarmupCluster implements Workers {
       if (sites.containsKey(to)) {
         site(to).receive(from, message);
       } else if (LivenessTracker.handles(message)) {
-        coordinator.liveness().receive(from, message);
+        coordinator.liveness().receive(from, message, nowMs);
       } else {
         coordinator.receive(from, message, nowMs);
       }
