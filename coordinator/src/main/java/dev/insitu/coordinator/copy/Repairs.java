@@ -5,7 +5,9 @@ import dev.insitu.coordinator.dispatch.SiteStreams;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Message.Scan;
+import dev.insitu.protocol.cluster.Topology;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The sites that a standby asks to restate what it has missed of their reports. A hole in one
@@ -14,18 +16,27 @@ import java.util.List;
  */
 final class Repairs {
   /**
-   * If more than one site in so many have a hole, the feed is short of room, and copies are due.
+   * If more than one site in so many have an old hole, the feed is short of room, and copies are
+   * due.
    */
   private static final int ONE_IN = 16;
 
-  private List<SiteStream> sites = List.of();
+  /**
+   * When an active gateway fails, its last moments are lost to the feed at all of its sites. So
+   * little is restated in a few round trips, where a copy would leave the team cold for a minute.
+   */
+  private static final long FRESH_MS = 2 * Timeouts.PATIENCE_MS;
 
-  void update(SiteStreams streams, boolean standsBy, long nowMs) {
+  private Set<SiteStream> sites = Set.of();
+
+  void update(SiteStreams streams, Topology topology, boolean standsBy, long nowMs) {
     List<SiteStream> holed =
         standsBy
             ? streams.scanning().stream().filter(it -> canRestate(it, nowMs)).toList()
             : List.of();
-    sites = holed.size() <= Math.max(1, streams.all().size() / ONE_IN) ? holed : List.of();
+    long freshBeat = topology.beatOf(nowMs - FRESH_MS);
+    long old = holed.stream().filter(it -> it.recent.sinceBeat() < freshBeat).count();
+    sites = old <= Math.max(1, streams.all().size() / ONE_IN) ? Set.copyOf(holed) : Set.of();
   }
 
   /** It may be unheard, if it is sending a backlog. */

@@ -259,7 +259,7 @@ public final class ShardTaker implements Sieve {
     transfers().forEach(it -> storeDecoded(it, nowMs));
     long unfinished = own.recovery().unfinished();
     transfers().forEach(it -> advance(it, unfinished, nowMs));
-    repairs.update(own.streams(), wanted != Shards.NONE, nowMs);
+    repairs.update(own.streams(), own.topology(), wanted != Shards.NONE, nowMs);
     long before = held;
     held = findHeld();
     long lost = before & ~held & wanted;
