@@ -26,6 +26,11 @@ public interface ReplicatedLog extends AutoCloseable {
   /** Whether this member has caught up since it started, and may vote and answer. */
   boolean isCaughtUp();
 
+  /** Whether it is not, only because entries have lately come faster than it has applied them. */
+  default boolean isMerelyBehind() {
+    return false;
+  }
+
   /**
    * Lets the log forget the entries before this index. This is for a replica whose state is
    * whatever the remaining entries give, with what it {@linkplain Replica#saveCarried carries}

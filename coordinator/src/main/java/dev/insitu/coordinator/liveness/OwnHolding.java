@@ -40,6 +40,9 @@ final class OwnHolding {
 
   private boolean drains;
 
+  /** When it last had no part in its team, unless it had kept shards or has taken a part since. */
+  private long cameMs = Time.MIN_TIME;
+
   /**
    * Its shards that the active team has said that it holds. A copy can overtake that word, and the
    * standby would then be promoted for a load that is over.
@@ -61,10 +64,30 @@ final class OwnHolding {
     isLeaving = true;
   }
 
-  /** One that is to stop ranks last in the standby team, so that its teammates copy its shards. */
+  /**
+   * One that is to stop ranks last in the standby team, so that its teammates copy its shards. So
+   * does one that {@linkplain #weighReturn has come back} while they do.
+   */
   Seat seatFor(Seat own) {
     drains |= isLeaving && hasHeir;
-    return drains ? new Seat(own.number(), true) : own;
+    return drains || cameMs != Time.MIN_TIME ? new Seat(own.number(), true) : own;
+  }
+
+  /**
+   * A member that comes back empty lets its teammates finish their copies of its shards, and then
+   * takes those from them. They would else drop what they have fetched from another location.
+   *
+   * @param teammates the other live members, if this is the standby team and lacks only this one
+   */
+  void weighReturn(boolean isFit, Location teammates, long clusterMs) {
+    boolean areCopying =
+        teammates.held() != Shards.NONE
+            && !teammates.isWhole()
+            && teammates.members().stream().noneMatch(it -> it.seat().draining());
+    cameMs = isFit ? cameMs : clusterMs;
+    if (!areCopying || hasShards() || Math.abs(clusterMs - cameMs) > LONGEST_KEPT_MS) {
+      cameMs = Time.MIN_TIME;
+    }
   }
 
   boolean isPassingOn(ClusterView view) {
@@ -110,9 +133,11 @@ final class OwnHolding {
     Report latest = report;
     Request asked = handover;
     held =
-        view.work().owned()
-            & (view.isStandby() ? latest.shards() & vouched : latest.shards() | held);
-    long told = rests ? latest.shards() : held & ~yielded;
+        rests
+            ? latest.shards()
+            : view.work().owned()
+                & (view.isStandby() ? latest.shards() & vouched : latest.shards() | held);
+    long told = held & ~yielded;
     long behindMs =
         !view.assignment().active() && told != Shards.NONE
             ? Math.max(0, activeReadMs - latest.readMs())

@@ -50,16 +50,20 @@ public record StandbyStatus(
         standby.behindMs(),
         heard.stream()
             .flatMap(List::stream)
-            .filter(member -> isJoining(member, teams, locations))
+            .filter(member -> isJoining(member, topology, locations))
             .map(MemberStatus::node)
             .filter(it -> List.of(position, elector.active()).contains(Topology.indexOf(teams, it)))
             .toList());
   }
 
   private static boolean isJoining(
-      MemberStatus member, List<Topology.Group> teams, List<Location> locations) {
-    int position = Topology.indexOf(teams, member.node());
-    if (!member.fit() || position < 0) {
+      MemberStatus member, Topology topology, List<Location> locations) {
+    int position = Topology.indexOf(topology.teams(), member.node());
+    if (!member.fit()
+        || position < 0
+        || member.seat().draining()
+            && member.holding().shards() == Shards.NONE
+            && !topology.membership().seatOf(member.node()).draining()) {
       return true;
     }
     Location team = locations.get(position);

@@ -176,6 +176,39 @@ class PromotionTest {
   }
 
   @Test
+  void membersThatFallBehindWithTheLogWheneverTheyAreActiveMoveTheWorkOnceAMinute() {
+    teams.pass(Timeouts.LONG_OUTAGE_MS);
+    teams.behind = node -> node.matches(teams.turns.get(teams.turns.size() - 1) + "[12]");
+    teams.pass(PROMOTED_MS);
+    assertThat(teams.turns).containsExactly("a", "b");
+    teams.pass(25_000);
+    teams.behind = node -> false;
+    teams.pass(1_000);
+    assertSettled("a", "a", "b");
+    assertThat(teams.loads).isZero();
+  }
+
+  @Test
+  void membersThatAreBehindWithTheLogGiveWayToNoColdTeamAndVouchForNothingNew() {
+    teams = new Teams(3, 3, false);
+    teams.pass(Timeouts.LONG_OUTAGE_MS);
+    long beat = teams.topology.beatOf(teams.nowMs);
+    teams.behind = node -> node.matches("a[12]");
+    teams.pass(10_000);
+    assertThat(teams.turns).containsExactly("a");
+    assertThat(teams.loads).isZero();
+    assertThat(teams.tracker("c0").view().heardBeat()).isLessThan(beat);
+  }
+
+  @Test
+  void aMemberThatStartsDoesNotJoinWhileItIsBehindWithTheLog() {
+    teams.behind = "b1"::equals;
+    teams.start("b1");
+    teams.pass(2_000);
+    assertThat(teams.tracker("b1").isFit()).isFalse();
+  }
+
+  @Test
   void aBrokenLinkBetweenTeammatesMovesTheWorkOnce() {
     teams.loses = (from, to) -> (from + to).matches("a1a2|a2a1");
     teams.pass(SETTLED_MS);
@@ -292,7 +325,7 @@ class PromotionTest {
 
   @Test
   void aStandbyThatNeverGetsWarmIsReplaced() {
-    teams.starved.add("b1");
+    teams.starved.addAll(List.of("b0", "b1", "b2"));
     teams.start("b1");
     teams.pass(Timeouts.LONG_OUTAGE_MS);
     assertThat(teams.tracker("a0").standby().team()).isEqualTo("b");
@@ -308,6 +341,23 @@ class PromotionTest {
     assertThat(teams.tracker("a0").view().standby().isServing()).isFalse();
     teams.pass(SETTLED_MS);
     assertSettled("b", "a", "a");
+  }
+
+  @Test
+  void aTeamThatHasKeptSomeShardsStaysTheStandbyThroughAColdLoad() {
+    teams = new Teams(3, 1, true);
+    teams.starved.addAll(List.of("b0", "c0"));
+    teams.running.get("b0").held = 0;
+    teams.pass(1_000);
+    teams.kill("a");
+    teams.pass(1_000);
+    assertThat(teams.turns).containsExactly("a", "b");
+    teams.running.get("c0").kept = 0xffff;
+    teams.pass(HeartbeatTable.IDLE_TIMEOUT_MS);
+    for (int step = 0; step < 100; step++) {
+      teams.pass(20);
+      assertThat(teams.tracker("b0").standby().detail()).contains("at c", "16 of 64");
+    }
   }
 
   @Test

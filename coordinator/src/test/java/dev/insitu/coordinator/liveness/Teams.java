@@ -16,6 +16,7 @@ import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
@@ -33,7 +34,11 @@ final class Teams {
   final class Member {
     final LivenessTracker tracker;
     private final Queue<Sent> unread = new ArrayDeque<>();
-    private long held = Shards.NONE;
+
+    /** It has these from an earlier role. */
+    long kept = Shards.NONE;
+
+    long held = Shards.NONE;
     private long loadedMs = nowMs + LOAD_MS;
 
     Member(String node) {
@@ -42,6 +47,8 @@ final class Teams {
     }
 
     private void poll(String node) {
+      tracker.setBehind(behind.test(node));
+      tracker.setCommitting(!behind.test(node));
       tracker.poll(true, nowMs, nowMs);
       ClusterView view = tracker.view();
       long owned = view.work().owned();
@@ -54,7 +61,7 @@ final class Teams {
       }
       long beat = topology.beatOf(nowMs - sitesLagMs) - 1;
       tracker.report(new MemberStatus.Ingress(beat, List.of(), List.of(), List.of()));
-      tracker.reportHeld(held, topology.timeOf(view.heardBeat()) - lagMs);
+      tracker.reportHeld(held | kept, topology.timeOf(view.heardBeat()) - lagMs);
     }
   }
 
@@ -69,6 +76,10 @@ final class Teams {
   final List<String> turns = new ArrayList<>();
 
   BiPredicate<String, String> loses = (from, to) -> false;
+
+  /** The members that are behind with the alert log. */
+  Predicate<String> behind = node -> false;
+
   long lagMs = 600;
   long sitesLagMs;
 

@@ -84,7 +84,7 @@ public record MemberStatus(
    * @param shards those of its {@link Shards} of which it knows all that the sites have said
    * @param behindMs how far a standby's reading is behind that of the active team
    * @param isCurrent whether that is little enough for a promotion
-   * @param asksHandover whether an operator has told it that the standby is to end this epoch
+   * @param asksHandover whether the standby is to end this epoch, by an operator's wish or its own
    */
   public record Holding(long shards, long behindMs, boolean isCurrent, boolean asksHandover) {
     public static final Holding NOTHING = new Holding(Shards.NONE, 0, false, false);

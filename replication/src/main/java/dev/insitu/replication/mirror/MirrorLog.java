@@ -25,6 +25,9 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   /** A mirror that has not been level with its voter for this long stops serving. */
   static final long STALE_MS = 3000;
 
+  /** One that is further behind is not just working off a burst. */
+  static final long MOST_BEHIND_MS = 10 * STALE_MS;
+
   private final Supplier<String> chosenVoter;
   private final MirrorContext context;
   private final EntryTail tail;
@@ -176,6 +179,14 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   @Override
   public boolean isCaughtUp() {
     return !closed && !isStale(levelMs);
+  }
+
+  @Override
+  public boolean isMerelyBehind() {
+    return !closed
+        && isStale(levelMs)
+        && !isStale(heardMs)
+        && context.nowMs() - levelMs < MOST_BEHIND_MS;
   }
 
   /** There is nothing to forget. */

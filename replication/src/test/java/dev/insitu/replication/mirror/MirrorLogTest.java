@@ -260,6 +260,22 @@ class MirrorLogTest {
     group.pass(MirrorLog.STALE_MS / 2);
     assertThat(group.mirror.isCaughtUp()).isFalse();
     assertThat(group.mirror.failure()).isPresent();
+    assertThat(group.mirror.isMerelyBehind()).isFalse();
+  }
+
+  @Test
+  void aMirrorThatHearsItsVoterIsMerelyBehindForAWhile() {
+    Message.OfLog ahead = new Message.VoterStatus(0, 1_000, true, "", 0, 0);
+    group.lossShare = 1;
+    List<Boolean> behind = new ArrayList<>();
+    for (int second = 0; second < 40; second++) {
+      group.mirror.receive("a", ahead);
+      group.pass(1_000);
+      behind.add(group.mirror.isMerelyBehind());
+    }
+    assertThat(behind.subList(0, 2)).containsOnly(false);
+    assertThat(behind.subList(3, 29)).containsOnly(true);
+    assertThat(behind.subList(30, 40)).containsOnly(false);
   }
 
   @Test

@@ -93,7 +93,8 @@ final class CoordinatorMonitor {
     if (caughtUp) {
       noteRules(logService.state().ruleSet());
     }
-    noteChanges(caughtUp && coordinator.isActive(), coordinator.unreachable());
+    boolean works = caughtUp || coordinator.liveness().isFit();
+    noteChanges(works && coordinator.isActive(), coordinator.unreachable());
     ready = caughtUp && runtime.clock().isSet() && coordinator.isReady();
     if (ready && !begun) {
       // What the log has replayed until now is no news.

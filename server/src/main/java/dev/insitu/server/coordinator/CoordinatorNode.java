@@ -178,22 +178,7 @@ public final class CoordinatorNode implements Role {
       liveness.onLostMember(member -> runtime.log().doubt(member));
       liveness.onMove(LOG::warn);
       HandBackDelay handBack = new HandBackDelay();
-      Runnable poll =
-          () -> {
-            liveness.setCompiled(
-                WarmupCluster.isDone()
-                    && coordinator.hasCompiledRules()
-                    && handBack.isOver(
-                        liveness, coordinator.alertLog(), runtime.nowMs(), runtime.monotonicMs()));
-            liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
-            workers.watch(runtime.monotonicMs());
-            Optional<String> hindrance = runtime.hindrance().or(workers::hindrance);
-            if (liveness.isFit()) {
-              hindrance.ifPresent(
-                  why -> LOG.warn("This coordinator leaves its work to others, as {}", why));
-            }
-            liveness.poll(hindrance.isEmpty(), runtime.monotonicMs(), runtime.nowMs());
-          };
+      Runnable poll = () -> pollLiveness(handBack);
       // While the links are not read, silence says nothing, so their stalls must count as pauses.
       runtime.links().repeat(NodeRuntime.POLL_MS, () -> livenessThread.execute(poll));
     }
@@ -207,6 +192,28 @@ public final class CoordinatorNode implements Role {
     monitor.poll(caughtUp);
     service.poll(caughtUp);
     lostLists.setCaughtUp(caughtUp);
+  }
+
+  private void pollLiveness(HandBackDelay handBack) {
+    LivenessTracker liveness = coordinator.liveness();
+    liveness.setCompiled(
+        WarmupCluster.isDone()
+            && coordinator.hasCompiledRules()
+            && handBack.isOver(
+                liveness, coordinator.alertLog(), runtime.nowMs(), runtime.monotonicMs()));
+    workers.watch(runtime.monotonicMs());
+    // The log may fall behind or catch up between two questions.
+    boolean wasBehind = runtime.log().isMerelyBehind();
+    Optional<String> ofNode = runtime.hindrance();
+    boolean isBehind = wasBehind || runtime.log().isMerelyBehind();
+    Optional<String> hindrance = (isBehind ? runtime.breakdown() : ofNode).or(workers::hindrance);
+    if (liveness.isFit()) {
+      hindrance.ifPresent(
+          why -> LOG.warn("This coordinator leaves its work to others, as {}", why));
+    }
+    liveness.setBehind(isBehind);
+    liveness.setCommitting(runtime.log().reachesLeader(Timeouts.LOG_SILENCE_MS));
+    liveness.poll(hindrance.isEmpty(), runtime.monotonicMs(), runtime.nowMs());
   }
 
   private void placeLeader(ReplicatedLog log) {

@@ -312,10 +312,12 @@ public final class NodeRuntime implements AutoCloseable {
 
   /** Why the log or the core can't serve now, if it can't. */
   public Optional<String> hindrance() {
-    return diskFailure()
-        .or(log::failure)
-        .or(watchdog::hindrance)
-        .or(() -> log.isCaughtUp() ? Optional.empty() : log.unavailability());
+    return breakdown().or(() -> log.isCaughtUp() ? Optional.empty() : log.unavailability());
+  }
+
+  /** The same, but for a log that has yet to catch up. */
+  public Optional<String> breakdown() {
+    return diskFailure().or(log::failure).or(watchdog::hindrance);
   }
 
   /** What has stopped the core, if it was no bug but a file that could not be used. */

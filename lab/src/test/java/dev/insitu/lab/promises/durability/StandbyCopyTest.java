@@ -23,6 +23,8 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.protocol.proto.CopyPiece;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -193,6 +195,48 @@ class StandbyCopyTest {
 
     assertThat(member.coordinator().heldShards()).isEqualTo(lost);
     assertThat(copiedShards.values().stream().reduce(0L, (a, b) -> a | b)).isEqualTo(lost);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 2})
+  void aMembersReturnBeginsNoUnfinishedCopyAnew(int position) {
+    begin(
+        Stage.RULES,
+        3,
+        world -> world.pieceLimits = new PieceLimits(1 << 20, 128, Long.MAX_VALUE, Long.MAX_VALUE));
+    call("s0", phones(0, 2_000), 0.9);
+    stage.pass(3_000);
+    CoordinatorMachine member = active().get(position);
+    long share = member.coordinator().ownedShards();
+    List<Integer> begunFromAfar = new ArrayList<>();
+    stage.world.listener =
+        (to, from, message) -> {
+          if (message instanceof Message.Envelope it
+              && it.body().getCopyPiece().getStage() == CopyPiece.Stage.KEYS
+              && it.body().getCopyPiece().getNumber() == 0
+              && !stage.world.machine(from).location.equals(to.location)) {
+            begunFromAfar.add(it.body().getCopyPiece().getShard());
+          }
+        };
+
+    member.kill();
+    while (begunFromAfar.isEmpty()) {
+      stage.pass(10);
+    }
+    member.start();
+    stage.pass(700);
+    assertThat(member.coordinator().liveness().isFit()).isTrue();
+    assertThat(isWarm()).isFalse();
+    assertThat(stage.active().coordinator().liveness().standby().joining()).contains(member.name);
+    awaitWarm();
+    stage.pass(5_000);
+
+    assertThat(begunFromAfar).doesNotHaveDuplicates().hasSize(Long.bitCount(share));
+    assertThat(member.coordinator().heldShards()).isEqualTo(share);
+    active().forEach(Machine::kill);
+    call("s1", phones(0, 2_000), 0.9);
+    stage.pass(2_000);
+    assertThat(alertedKeys()).containsExactlyInAnyOrderElementsOf(phones(0, 2_000));
   }
 
   /** Kills a member of the standby, and starts it again once its teammates have its shards. */
