@@ -122,10 +122,14 @@ final class RelayBuffer {
     return stretch instanceof Reports reports ? reports.next() : ((Restatements) stretch).next();
   }
 
-  /** Drops the oldest, relayed or not, until the rest is recent and small enough. */
+  /**
+   * Drops the oldest, relayed or not, until the rest is small enough. Age alone drops only what has
+   * been relayed, since a hole costs the standby more than any wait.
+   */
   void trim(long oldestMs, long mostBytes) {
     for (Deque<KeptStretch> some = sent.isEmpty() ? unsent : sent;
-        !some.isEmpty() && (some.element().readMs() < oldestMs || bytes > mostBytes);
+        !some.isEmpty()
+            && ((some == sent && some.element().readMs() < oldestMs) || bytes > mostBytes);
         some = sent.isEmpty() ? unsent : sent) {
       bytes -= some.remove().bytes();
     }

@@ -69,6 +69,15 @@ class RelayFeedTest implements Network {
   }
 
   @Test
+  void whatHasNotBeenRelayedWaitsForAsLongAsThereIsRoom() {
+    isCongested = true;
+    runBeats(100);
+    isCongested = false;
+    passBeat();
+    assertThat(firsts(QUIET)).isEqualTo(LongStream.range(0, 100).boxed().toList());
+  }
+
+  @Test
   void theBacklogOfAnUnheardSiteWaitsWhileVerdictsDo() {
     isBusy = true;
     publish(BUSY, 1);
