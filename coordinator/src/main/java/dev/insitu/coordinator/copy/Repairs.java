@@ -25,7 +25,7 @@ final class Repairs {
    * When an active gateway fails, its last moments are lost to the feed at all of its sites. So
    * little is restated in a few round trips, where a copy would leave the team cold for a minute.
    */
-  private static final long FRESH_MS = 2 * Timeouts.PATIENCE_MS;
+  private static final long FRESH_MS = 4 * Timeouts.PATIENCE_MS;
 
   private Set<SiteStream> sites = Set.of();
 

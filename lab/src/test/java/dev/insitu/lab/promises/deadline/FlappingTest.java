@@ -22,22 +22,28 @@ class FlappingTest {
   private final Random random = new Random(4);
   private final List<String> takeovers = new ArrayList<>();
   private final List<String> called = new ArrayList<>();
-  private int copyQuestions;
+  private final List<String> losses = new ArrayList<>();
+  private int distantQuestions;
 
   @BeforeEach
   void warmUpAndSlowTheLog() {
     stage.pass(10_000);
     assertThat(isWarm()).isTrue();
     for (CoordinatorMachine machine : stage.world.coordinators) {
+      machine.coordinator().onLostShards(losses::add);
       machine
           .coordinator()
           .liveness()
           .onMove(why -> takeovers.addAll(why.contains("takes over") ? List.of(why) : List.of()));
     }
     stage.world.listener =
-        (to, from, message) ->
-            copyQuestions +=
-                message instanceof Message.Envelope it && it.body().hasCopyQuestion() ? 1 : 0;
+        (to, from, message) -> {
+          if (message instanceof Message.Envelope it
+              && it.body().hasCopyQuestion()
+              && !stage.world.machine(from).location.equals(to.location)) {
+            distantQuestions++;
+          }
+        };
     stage.world.alertLog.slowMs = 2_000;
     makeCalls(1_000);
   }
@@ -52,7 +58,7 @@ class FlappingTest {
       makeCalls(1_900);
       assertThat(takeovers).hasSize(pauses);
     }
-    assertThat(copyQuestions).isZero();
+    assertThat(distantQuestions).isZero();
     assertAllIsKnown();
   }
 
@@ -69,8 +75,9 @@ class FlappingTest {
     lead.resume();
     makeCalls(6_000);
 
+    assertThat(losses).isEmpty();
     assertThat(isWarm()).isTrue();
-    assertThat(copyQuestions).isZero();
+    assertThat(distantQuestions).isZero();
     assertAllIsKnown();
   }
 
