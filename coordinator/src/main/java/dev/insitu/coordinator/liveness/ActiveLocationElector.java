@@ -28,7 +28,7 @@ final class ActiveLocationElector {
 
   private final Topology topology;
   private final int own;
-  private final Headway headway = new Headway();
+  private final Headway headway;
 
   private long epoch;
   private int active = MemberStatus.NONE;
@@ -37,7 +37,8 @@ final class ActiveLocationElector {
   /** The location that was last active. Ties go to the one after it. */
   private int last = MemberStatus.NONE;
 
-  ActiveLocationElector(Topology topology, int own) {
+  ActiveLocationElector(Topology topology, int own, Headway headway) {
+    this.headway = headway;
     this.topology = topology;
     this.own = own;
   }

@@ -333,6 +333,19 @@ class PromotionTest {
     assertSettled("c", "a");
   }
 
+  @ParameterizedTest
+  @CsvSource({"100, b", "2, c"})
+  void aStandbyWithoutANewShardStaysForAsLongAsItsCopiesGetFurther(int pieces, String standby) {
+    teams = new Teams(3, 1, true);
+    teams.starved.add("b0");
+    teams.running.get("b0").held = 0;
+    for (int step = 0; step < 10; step++) {
+      teams.tracker("a0").reportCopyQuestion(step % pieces);
+      teams.pass(10_000);
+    }
+    assertThat(teams.tracker("a0").standby().team()).isEqualTo(standby);
+  }
+
   @Test
   void aColdLoadFeedsNoStandbyUntilItHasEnded() {
     teams.topology.coordinators().forEach(teams::start);
