@@ -4,8 +4,8 @@ import dev.insitu.coordinator.dispatch.SiteStream;
 import dev.insitu.coordinator.dispatch.SiteStreams;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Timeouts;
-import dev.insitu.protocol.message.Message.Scan;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.message.Message.Scan;
 import java.util.List;
 import java.util.Set;
 

@@ -133,7 +133,8 @@ public final class CoordinatorNode implements Role {
       runtime.clock().onHeartbeat(from, heartbeat, runtime.monotonicMs());
     }
     if (LivenessTracker.handles(message)) {
-      livenessThread.execute(() -> coordinator.liveness().receive(from, message, runtime.monotonicMs()));
+      livenessThread.execute(
+          () -> coordinator.liveness().receive(from, message, runtime.monotonicMs()));
     } else if (message instanceof Message.OfLog ofLog) {
       logService.receive(from, ofLog);
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasListPage()) {
