@@ -26,7 +26,8 @@ class ActiveLocationElectorTest {
   private static final MemberStatus DEGRADED = speaker(5, 0, false, true);
   private static final MemberStatus DEAD = MemberStatus.blank("dead");
 
-  private final ActiveLocationElector elector = new ActiveLocationElector(TOPOLOGY, 1, new Headway());
+  private final ActiveLocationElector elector =
+      new ActiveLocationElector(TOPOLOGY, 1, new Headway());
 
   @BeforeEach
   void start() {
