@@ -564,6 +564,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 **Still wholly open**
 - [Open bugs in which two histories look alike](losses-that-look-like-restarts.md)
 - [An alert counted on one that the log refused](refused-forerunner.md)
+- [Two gaps where nothing had expired](gaps-for-nothing.md)
 - [A key is alerted again within QUIET after a restore, while a site is cut off](quiet-after-a-restore.md)
 - [Alerts that are right, but late](late-alerts.md)
 - [An edit before a takeover makes matches late](edits-before-a-takeover.md)

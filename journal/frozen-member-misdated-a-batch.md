@@ -28,3 +28,5 @@ After a freeze of under 0.75 s, events can be dated early by as much, until the 
 | --- | --- |
 | The leader holds each forwarded entry against its own clock | Members' clocks may differ by half a second, so it would catch little more. |
 | A member asks a second one for the time before each entry | It is exact, but each acknowledgement would wait for a further round trip, and for a peer's core thread. |
+| Keep a source's last shift for a second when its sample falls by under 0.75 s | A source that sends seldom looks the same after a delayed first request, or after a small step of its clock. Its times would then be wrong where they are promised to be right. |
+| Answer that source 503, and ask a coordinator for the time | It is sound, but every source whose first request was slow would be refused at each member in turn. It does nothing for events without a time. |

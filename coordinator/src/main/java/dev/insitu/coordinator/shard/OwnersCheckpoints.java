@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.lane.Obligation;
 import dev.insitu.coordinator.lane.OpenKey;
+import dev.insitu.coordinator.work.Blocker;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Command;
@@ -60,15 +61,23 @@ final class OwnersCheckpoints {
 
   /**
    * At that beat the owner's other keys waited for no heard site. So an answer that only this shard
-   * has wanted until then cost no window, and must bring no gap after a promotion.
+   * has wanted until then cost no window, and must bring no gap after a promotion. It also names
+   * keys that wait only for an unheard site. Whether one of those lacks an answer is for the owner
+   * to say, which writes that gap itself.
    */
   private static void noteSafeFromExpiry(LaneState lane, Command.Checkpoint logged) {
     Set<String> named = namedBy(logged, lane);
     long safeMs = logged.beat() * lane.context().beatMs();
     lane.open()
         .inProgress()
-        .filter(key -> !named.contains(key.state.key) && !key.backlog.isPaused())
+        .filter(key -> !named.contains(key.state.key) || awaitsOnlyAnswers(key))
+        .filter(key -> !key.backlog.isPaused())
         .forEach(key -> key.safeFromExpiryMs = Math.max(key.safeFromExpiryMs, safeMs));
+  }
+
+  private static boolean awaitsOnlyAnswers(OpenKey key) {
+    return !key.any(
+        owed -> owed.background != null || owed.ends != null && owed.awaits != Blocker.ANSWER);
   }
 
   private static Set<String> namedBy(Command.Checkpoint logged, LaneState lane) {

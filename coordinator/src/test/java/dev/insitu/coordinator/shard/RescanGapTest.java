@@ -78,6 +78,33 @@ class RescanGapTest implements Workers {
   @ParameterizedTest
   @ValueSource(strings = {">= 10", "= 10 SETTLE 5 SECONDS"})
   void aGapIsOwedOnlyOnceWindowsExpireWhileThePullGoesUnanswered(String bound) {
+    Lane lane = awaitAnAnswerForOldWindows(bound);
+
+    passSeconds(lane, 180);
+    assertThat(outputs).anyMatch(RescanGapTest::owesGap);
+  }
+
+  /** The owner's checkpoints may name the key, since it also waits for a site that is away. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandbyOwesNoGapForAnAnswerUntilItCouldAskForIt(boolean isNamed) {
+    Lane lane = awaitAnAnswerForOldWindows(">= 10");
+    long leftBeat = TOPOLOGY.beatOf(START_MS);
+    List<Command.Checkpoint.OpenKey> named =
+        isNamed ? List.of(new Command.Checkpoint.OpenKey(0, "+1", EVENT_MS, leftBeat)) : List.of();
+    for (int round = 0; round < 18; round++) {
+      shard.followOwner(
+          new Command.Checkpoint(
+              Shards.only(0), TOPOLOGY.beatOf(nowMs), Map.of("s1", leftBeat), named));
+      passSeconds(lane, 10);
+    }
+    assertThat(outputs).noneMatch(RescanGapTest::owesGap);
+
+    passSeconds(lane, 90);
+    assertThat(outputs).anyMatch(RescanGapTest::owesGap);
+  }
+
+  private Lane awaitAnAnswerForOldWindows(String bound) {
     Lane lane = laneOf(bound);
     shard.acquire(
         new Command.Checkpoint(Shards.only(0), TOPOLOGY.beatOf(nowMs), Map.of(), List.of()),
@@ -94,9 +121,7 @@ class RescanGapTest implements Workers {
     passSeconds(lane, 5);
     assertThat(shard.stats().openKeys()).isOne();
     assertThat(outputs).noneMatch(RescanGapTest::owesGap);
-
-    passSeconds(lane, 180);
-    assertThat(outputs).anyMatch(RescanGapTest::owesGap);
+    return lane;
   }
 
   /** New calls keep giving the key turns while its old ends are being evaluated. */
