@@ -91,7 +91,8 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
     return message instanceof Message.Heartbeat
         || isRequest(message)
         || message instanceof Message.Envelope envelope
-            && OF_ANALYSTS.contains(envelope.body().getKindCase())
+            && (OF_ANALYSTS.contains(envelope.body().getKindCase())
+ || envelope.body().getListHoldings().getAcknowledges())
         || message instanceof Message.Reports reports
             && !reports.greeting()
             && reports.next() == reports.first() + 1;
@@ -99,7 +100,8 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
 
   /** Whether it is a routine message that its sender follows up, if an answer is due and late. */
   public static boolean isRequest(Message message) {
-    return message instanceof Message.Requests;
+    return message instanceof Message.Requests
+ || message instanceof Message.Envelope envelope && envelope.body().getListUpdate().hasEdits();
   }
 
   /** The bytes on the wire of a message that goes as a datagram. */

@@ -50,6 +50,9 @@ public final class ListSender {
   /** How often all sites are looked at, besides when a list changes. */
   private static final long REVIEW_EVERY_MS = 250;
 
+  /** While edits keep coming, the sites' versions are logged only so often. */
+  private static final long LOG_TRICKLE_EVERY_MS = 5_000;
+
   /** The way to one site's leader. */
   public interface Line {
     /** A request that follows the message is given the time to wait behind it. */
@@ -82,6 +85,7 @@ public final class ListSender {
   private long reviewedChanges = -1;
   private long reviewedMs = Time.MIN_TIME;
   private long polledMs = Time.MIN_TIME;
+  private long loggedAllMs = Time.MIN_TIME;
   private long bulkBytes;
 
   public ListSender(AlertLogStateMachine alertLog, AlertProposer proposer) {
@@ -124,7 +128,7 @@ public final class ListSender {
       review(lines, nowMs, awakeMs);
       tickets.removeIf(AlertProposer.Ticket::isDone);
       if (tickets.isEmpty()) {
-        logHoldings();
+        logHoldings(nowMs);
         if (lead) {
           expireEntries(nowMs);
         }
@@ -184,13 +188,16 @@ public final class ListSender {
     behind.forEach(due::addFirst);
   }
 
-  private void logHoldings() {
+  private void logHoldings(long nowMs) {
+    boolean all = Math.abs(nowMs - loggedAllMs) >= LOG_TRICKLE_EVERY_MS;
+    loggedAllMs = all ? nowMs : loggedAllMs;
     NoteListsHeld.Builder note = NoteListsHeld.newBuilder();
     sites.forEach(
         (site, follower) ->
             follower.lists.forEach(
                 (list, transfer) -> {
-                  if (!transfer.held().equals(alertLog.lists().heldBy(site, list))) {
+                  if ((all || !transfer.isTrickling(nowMs))
+ && !transfer.held().equals(alertLog.lists().heldBy(site, list))) {
                     note.addHeld(
                         ListHeld.newBuilder()
                             .setList(list)

@@ -37,14 +37,17 @@ final class ListTransfer {
 
   /**
    * A site is brought up to date at most once in each such period. While rules keep adding entries,
-   * those share an update's headers, and all sites need the same update.
+   * those share an update's headers, and all sites need the same update. An entry is due at a site a
+   * second after its alert is, and the line and the site's log need the rest of that.
    */
-  private static final long EDITS_EVERY_MS = 500;
+  private static final long EDITS_EVERY_MS = 750;
+
+  private static final int FEW_EDITS_BYTES = 1_200;
 
   /** Names the edits that bring any site from one version to another. */
   record Span(String list, long run, ListVersion from, ListVersion to) {}
 
-  private record Sent(long atMs, int bytes) {}
+  private record Sent(long atMs, int bytes, boolean areFewEdits) {}
 
   private final ListHandler lists;
   private ListHolding holding;
@@ -58,7 +61,11 @@ final class ListTransfer {
 
   private long sentRun;
   private int nextPiece;
+
+  // The last two periods in which the site was brought up to date by edits.
   private long editedPeriod = Long.MIN_VALUE;
+  private long earlierPeriod = Long.MIN_VALUE;
+
   private long patienceMs = FIRST_PATIENCE_MS;
 
   ListTransfer(
@@ -90,6 +97,12 @@ final class ListTransfer {
     holding = later;
   }
 
+  /** Whether edits keep coming, so that what the site holds now will soon be out of date. */
+  boolean isTrickling(long nowMs) {
+    long period = Math.floorDiv(nowMs, EDITS_EVERY_MS);
+    return period >= editedPeriod && period - 2 <= earlierPeriod;
+  }
+
   /** Whether it holds a part of the window, or the site lacks a version that it can be given. */
   boolean hasWork() {
     ListHead head = lists.head(holding.getList());
@@ -105,7 +118,11 @@ final class ListTransfer {
    * first.
    */
   @Nullable ListUpdate next(boolean bulk, long nowMs) {
-    if (!sent.isEmpty() && Math.abs(nowMs - sent.element().atMs()) > patienceMs) {
+    // A few edits may go as a datagram, whose loss only the repeat shows.
+    if (!sent.isEmpty()
+        && Math.abs(nowMs - sent.element().atMs())
+            > (sent.element().areFewEdits() ? patienceMs / 2 : patienceMs)) {
+      editedPeriod = Long.MIN_VALUE;
       patienceMs = Math.min(LAST_PATIENCE_MS, 2 * patienceMs);
       giveUp();
     }
@@ -139,9 +156,10 @@ final class ListTransfer {
               + update.getEdits().getChanges().size()
               + update.getExpiries().getSerializedSize();
       if (update.getEdits().getComplete() && run.getId() == 0 && held().getNumber() > 0) {
+        earlierPeriod = editedPeriod;
         editedPeriod = period;
       }
-      sent.add(new Sent(nowMs, bytes));
+      sent.add(new Sent(nowMs, bytes, update.hasEdits() && bytes < FEW_EDITS_BYTES));
       window.onSent(bytes);
       return update.setList(holding.getList()).build();
     } catch (ListRows.Replaced meanwhile) {

@@ -229,6 +229,12 @@ public final class World {
     return added;
   }
 
+  /** What has crossed between places so far, in a world of one partition. */
+  public long wireBytes() {
+    Usage all = Usage.sum(meter.minutes());
+    return all.recordBytes + all.upkeepBytes;
+  }
+
   public Machine machine(String name) {
     return Objects.requireNonNull(machines.get(name), name);
   }

@@ -2,15 +2,21 @@ package dev.insitu.lab.promises.rules;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +28,10 @@ class ActingRuleTest {
       THEN ADD KEY TO LIST barred;
       CREATE RULE again ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE caller IN LIST barred HAVING COUNT(*) >= 1;
       """;
+
+  private static final String BARRING =
+      Stage.RULES.replaceFirst("(CREATE RULE[^;]*);", "$1 THEN ADD KEY TO LIST barred;")
+          + "CREATE LIST barred;";
 
   @Test
   void aSimulationNeverActs() {
@@ -50,25 +60,87 @@ class ActingRuleTest {
 
   @Test
   void aSteadyFlowOfBarsReachesEverySiteInTimeInFewUpdates() {
-    Stage stage =
-        new Stage(
-            Stage.RULES.replaceFirst("(CREATE RULE[^;]*);", "$1 THEN ADD KEY TO LIST barred;")
-                + "CREATE LIST barred;");
+    Stage stage = new Stage(BARRING);
     stage.pass(10_000);
     for (int phone = 0; phone < 200; phone++) {
       for (int call = 0; call < 3; call++) {
         stage.save("s" + call % 2, List.of("+" + phone), 1, stage.active().nowMs());
       }
       stage.pass(50);
-      String due = "+" + (phone - 3_000 / 50);
-      assertThat(stage.world.sites.values().stream().flatMap(List::stream))
-          .allMatch(
-              member ->
-                  due.contains("-")
-                      || member.site().lists().find("barred", due, false).entry().isPresent());
+      int due = phone - 3_000 / 50;
+      assertThat(due < 0 || isBarredEverywhere(stage, "+" + due)).isTrue();
     }
 
     assertThat(stage.world.sites.get("s1").get(0).site().lists().versions("barred"))
-        .hasSizeBetween(10, 22);
+        .hasSizeBetween(10, 15);
+  }
+
+  @Test
+  void aTrickleOfBarsCostsASiteFewBytes() {
+    long plain = bytesOfATrickle(new Stage(Stage.RULES));
+    long acting = bytesOfATrickle(new Stage(BARRING));
+
+    assertThat((acting - plain) / 60 / 3).as("bytes a second for each site").isBetween(50L, 270L);
+  }
+
+  private static long bytesOfATrickle(Stage stage) {
+    stage.pass(10_000);
+    trickle(stage, 0, 20, phone -> {});
+    long before = stage.world.wireBytes();
+    trickle(stage, 20, 200, phone -> {});
+    return stage.world.wireBytes() - before;
+  }
+
+  @Test
+  void theLogHearsSeldomOfATrickleButSoonOfItsEnd() {
+    Stage stage = new Stage(BARRING);
+    stage.pass(10_000);
+    trickle(stage, 0, 10, phone -> {});
+    Set<ListVersion> logged = new HashSet<>();
+    ListHandler lists = stage.active().coordinator().alertLog().lists();
+
+    trickle(stage, 10, 100, phone -> logged.add(lists.heldBy("s2", "barred")));
+    stage.pass(3_500);
+
+    assertThat(logged).hasSizeBetween(5, 8);
+    assertThat(lists.heldBy("s2", "barred")).isEqualTo(lists.head("barred").getVersion());
+  }
+
+  @Test
+  void aBarIsInTimeAlthoughEveryThirdUpdateIsLost() {
+    Stage stage = new Stage(BARRING);
+    stage.pass(10_000);
+    int[] updates = {0};
+    stage.world.fabric.lose(
+        (to, message) ->
+            to.startsWith("s2/")
+                && message instanceof Message.Envelope envelope
+                && envelope.body().hasListUpdate()
+                && ++updates[0] % 3 == 0);
+
+    trickle(
+        stage,
+        0,
+        90,
+        phone -> assertThat(phone < 7 || isBarredEverywhere(stage, "+" + (phone - 7))).isTrue());
+
+    assertThat(updates[0]).isGreaterThan(30);
+  }
+
+  /** Three matches a second. Each number is told a third of a second after its match. */
+  private static void trickle(Stage stage, int from, int until, IntConsumer afterEach) {
+    for (int phone = from; phone < until; phone++) {
+      for (int call = 0; call < 3; call++) {
+        stage.save("s" + call % 2, List.of("+" + phone), 1, stage.active().nowMs());
+      }
+      stage.pass(333);
+      afterEach.accept(phone);
+    }
+  }
+
+  private static boolean isBarredEverywhere(Stage stage, String phone) {
+    return stage.world.sites.values().stream()
+        .flatMap(List::stream)
+        .allMatch(member -> member.site().lists().find("barred", phone, false).entry().isPresent());
   }
 }
