@@ -4,6 +4,7 @@ import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.TableRows;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.ListTest;
+import dev.insitu.rules.Row;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Value;
@@ -46,13 +47,14 @@ final class AnsweringValues extends AbstractList<Value> implements RandomAccess 
           answer(
               test,
               lists.apply(test.list()),
+              recent,
               test.inner().isEmpty() ? event : new Event(event.time(), event.site(), this));
       answers[position] = answer;
     }
     return answer;
   }
 
-  private Value answer(ListTest test, Contents contents, Event event) {
+  static Value answer(ListTest test, Contents contents, RecentRows recent, Row event) {
     TableSchema table = test.table();
     if (table == null) {
       return test.answer(event, text -> contents.find(text, test.prefix()) != null);

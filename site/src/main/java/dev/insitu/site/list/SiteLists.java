@@ -16,7 +16,10 @@ import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Join;
+import dev.insitu.rules.ListTest;
+import dev.insitu.rules.Row;
 import dev.insitu.rules.Schema;
+import dev.insitu.rules.Value;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SharedPagedLog;
 import java.util.ArrayList;
@@ -114,7 +117,12 @@ public final class SiteLists {
     return answering(stream, list -> contentsAt(list, seq), event);
   }
 
-  /** The same for a row, which may be of a join. */
+  /** One hidden column of the event with this number. */
+  public Value answer(ListTest test, long seq, Row event) {
+    return AnsweringValues.answer(test, contentsAt(test.list(), seq), recent, event);
+  }
+
+  /** As {@link #answering} for a row, which may be of a join. */
   public Event answeringRow(Schema rows, long seq, Event row) {
     return answeringRow(rows, list -> contentsAt(list, seq), row);
   }

@@ -4,6 +4,7 @@ import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Expressions;
 import dev.insitu.rules.ListTest;
+import dev.insitu.rules.Row;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.site.list.SiteLists;
@@ -33,6 +34,11 @@ record PackedScan(PackedEvents rows, BitSet columns, @Nullable Hidden hidden) {
       }
       Event event = new Event(rows.timeMs(row), site, Arrays.asList(values));
       return lists == null ? event : lists.answering(stream, seq, event);
+    }
+
+    Value answer(int column, long seq, Row event) {
+      ListTest test = stream.columns().get(column).test();
+      return lists == null || test == null ? Value.ABSENT : lists.answer(test, seq, event);
     }
   }
 

@@ -22,6 +22,10 @@ public final class SavedBlock implements EventBlock {
   private final @Nullable Event[] events = new Event[MOST_ROWS];
   private @Nullable PackedEvents packed;
   private PackedScan.@Nullable Hidden hidden;
+
+  /** By hidden column and row, what has been looked up for rows that have not become events. */
+  private @Nullable Value[][] answers = new Value[0][];
+
   private int size;
   private long ordinary;
   private long oldestMs = Time.MAX_TIME;
@@ -65,6 +69,7 @@ public final class SavedBlock implements EventBlock {
       packed.clear();
     }
     Arrays.fill(events, 0, size, null);
+    Arrays.fill(answers, null);
     packed = null;
     hidden = null;
     size = 0;
@@ -172,14 +177,41 @@ public final class SavedBlock implements EventBlock {
   public boolean hasNumber(int row, int column) {
     return packed != null
         && (packedAs(column) < 0
-            ? event(row).value(column) instanceof Value.Int
+            ? answer(row, column) instanceof Value.Int
             : packed.hasNumber(row, packedAs(column)));
   }
 
   @Override
   public long number(int row, int column) {
     return packedAs(column) < 0
-        ? ((Value.Int) event(row).value(column)).number()
+        ? ((Value.Int) answer(row, column)).number()
         : Objects.requireNonNull(packed).number(row, packedAs(column));
+  }
+
+  /** Most rows fail their test against a list, so only its operand is unpacked. */
+  private Value answer(int row, int column) {
+    PackedScan.Hidden lacked = Objects.requireNonNull(hidden);
+    if (answers.length <= column) {
+      answers = Arrays.copyOf(answers, column + 1);
+    }
+    if (answers[column] == null) {
+      answers[column] = new Value[MOST_ROWS];
+    }
+    @Nullable Value[] known = answers[column];
+    Value answer = known[row];
+    if (answer == null) {
+      answer =
+          events[row] != null
+              ? event(row).value(column)
+              : lacked.answer(column, seqs[row], read -> value(row, read));
+      known[row] = answer;
+    }
+    return answer;
+  }
+
+  private Value value(int row, int column) {
+    return column >= 0 && packedAs(column) >= 0
+        ? Objects.requireNonNull(packed).value(row, packedAs(column))
+        : event(row).value(column);
   }
 }
