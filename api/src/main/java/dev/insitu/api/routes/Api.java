@@ -2,6 +2,7 @@ package dev.insitu.api.routes;
 
 import dev.insitu.api.http.HttpServer;
 import dev.insitu.api.http.Route;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -18,6 +19,12 @@ public final class Api {
         Stream.of(new EventRoutes(site).routes(), SiteListRoutes.of(site), SiteTableRoutes.of(site))
             .flatMap(List::stream)
             .toList());
+  }
+
+  /** It only looks entries up, and counts in none of the node's metrics. */
+  public static HttpServer forLookups(HttpServer.Settings settings, SiteApi site) throws IOException {
+    return new HttpServer(
+        settings, List.of(SiteListRoutes.lookup(site)), site::monotonicMs, new PrometheusRegistry());
   }
 
   public static HttpServer forCoordinator(HttpServer.Settings settings, CoordinatorApi coordinator)

@@ -22,12 +22,16 @@ final class SiteListRoutes {
         new Route("GET", "/v1/lists", Route.Access.READ, request -> all(site)),
         new Route("GET", ListRoutes.PATH, Route.Access.READ, request -> show(request, site))
             .withQuery("after", "limit"),
-        new Route(
+        lookup(site));
+  }
+
+  static Route lookup(SiteApi site) {
+    return new Route(
                 "GET",
                 ListRoutes.PATH + "/{entry}",
                 Route.Access.LOOKUP,
                 request -> find(request, site))
-            .withQuery("prefix"));
+            .withQuery("prefix");
   }
 
   private static CompletableFuture<Reply> find(Request request, SiteApi site) {

@@ -20,11 +20,11 @@ import dev.insitu.protocol.message.Network;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
+import dev.insitu.server.runtime.Jit;
 import dev.insitu.site.Site;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -110,7 +110,7 @@ final class WarmupCluster implements Workers {
     if (!STARTED.getAndSet(true)) {
       ThreadFactory threads = new DefaultThreadFactory("warm-up", true);
       DONE.completeAsync(
-              () -> run(hasOptimizer() ? BEATS : BEATS_PER_TAKEOVER + 2),
+              () -> run(Jit.hasOptimizer() ? BEATS : BEATS_PER_TAKEOVER + 2),
               task -> threads.newThread(task).start())
           .whenComplete(
               (alerts, bug) -> {
@@ -119,13 +119,6 @@ final class WarmupCluster implements Workers {
                 }
               });
     }
-  }
-
-  /** Where nodes share few cores, they have only the quick compiler, which needs few runs. */
-  private static boolean hasOptimizer() {
-    return !ManagementFactory.getRuntimeMXBean()
-        .getInputArguments()
-        .contains("-XX:TieredStopAtLevel=1");
   }
 
   static boolean isDone() {

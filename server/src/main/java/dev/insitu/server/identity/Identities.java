@@ -58,6 +58,7 @@ public final class Identities implements Authenticator, AutoCloseable {
   private final Map<String, Semaphore> room = new ConcurrentHashMap<>();
   private volatile Supplier<Collection<SignedTokenFact>> logged = List::of;
   private volatile long patientUntilMs = Long.MAX_VALUE;
+  private volatile boolean knowsOfASwitch;
   private List<SignedTokenFact> lastLogged = List.of();
   private long renewedSum;
   private @Nullable CoordinatorSignatures renewedUnder;
@@ -108,6 +109,17 @@ public final class Identities implements Authenticator, AutoCloseable {
       renewedSum = book().sum();
     }
     exchange.poll(runtime.monotonicMs());
+    knowsOfASwitch =
+        book().added().stream()
+            .anyMatch(
+                fact ->
+                    fact.getRole().equals(Right.LOOKUP.word())
+                        && deployed.takesThoseOf(fact.getSite()));
+  }
+
+  /** Whether a token has been made for looking entries up at this node. */
+  public boolean knowsOfASwitch() {
+    return knowsOfASwitch;
   }
 
   private TokenBook learnFromLog() {

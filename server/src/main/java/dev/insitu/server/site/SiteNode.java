@@ -27,6 +27,7 @@ import dev.insitu.server.alertlog.WitnessFile;
 import dev.insitu.server.audit.ForcedVotes;
 import dev.insitu.server.connect.SiteSources;
 import dev.insitu.server.runtime.CoreThread;
+import dev.insitu.server.runtime.Jit;
 import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
 import dev.insitu.server.runtime.RocksDbFiles;
@@ -134,6 +135,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final Freshness freshness;
   private final SiteSources sources;
   private boolean leading;
+  private boolean owesRehearsal = Jit.hasOptimizer();
   private long polledMs;
   private long attentiveUntilMs = Long.MIN_VALUE;
 
@@ -434,10 +436,20 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       awaitsRollbackCheck = site.awaitsRollbackCheck();
       begun = site.isReady();
       gate.poll();
+      rehearseLookups();
     }
     saves.poll();
     backtests.poll();
     forcedVotes.tellCoordinators();
+  }
+
+  private void rehearseLookups() {
+    List<String> filled = catalog.extras().getFilledListsList();
+    if (owesRehearsal && begun && !filled.isEmpty() && runtime.identities().knowsOfASwitch()) {
+      owesRehearsal = false;
+      new LookupWarmup(filled.get(0), site.lists().entries(filled.get(0), "", 100))
+          .runInBackground(this);
+    }
   }
 
   @Override
