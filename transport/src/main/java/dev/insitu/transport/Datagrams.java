@@ -92,7 +92,7 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
         || isRequest(message)
         || message instanceof Message.Envelope envelope
             && (OF_ANALYSTS.contains(envelope.body().getKindCase())
- || envelope.body().getListHoldings().getAcknowledges())
+                || envelope.body().getListHoldings().getAcknowledges())
         || message instanceof Message.Reports reports
             && !reports.greeting()
             && reports.next() == reports.first() + 1;
@@ -101,7 +101,8 @@ public final class Datagrams extends SimpleChannelInboundHandler<DatagramPacket>
   /** Whether it is a routine message that its sender follows up, if an answer is due and late. */
   public static boolean isRequest(Message message) {
     return message instanceof Message.Requests
- || message instanceof Message.Envelope envelope && envelope.body().getListUpdate().hasEdits();
+        || message instanceof Message.Envelope envelope
+            && envelope.body().getListUpdate().hasEdits();
   }
 
   /** The bytes on the wire of a message that goes as a datagram. */

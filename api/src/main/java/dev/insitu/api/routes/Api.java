@@ -22,9 +22,13 @@ public final class Api {
   }
 
   /** It only looks entries up, and counts in none of the node's metrics. */
-  public static HttpServer forLookups(HttpServer.Settings settings, SiteApi site) throws IOException {
+  public static HttpServer forLookups(HttpServer.Settings settings, SiteApi site)
+      throws IOException {
     return new HttpServer(
-        settings, List.of(SiteListRoutes.lookup(site)), site::monotonicMs, new PrometheusRegistry());
+        settings,
+        List.of(SiteListRoutes.lookup(site)),
+        site::monotonicMs,
+        new PrometheusRegistry());
   }
 
   public static HttpServer forCoordinator(HttpServer.Settings settings, CoordinatorApi coordinator)

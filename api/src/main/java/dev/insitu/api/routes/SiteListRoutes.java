@@ -27,11 +27,11 @@ final class SiteListRoutes {
 
   static Route lookup(SiteApi site) {
     return new Route(
-                "GET",
-                ListRoutes.PATH + "/{entry}",
-                Route.Access.LOOKUP,
-                request -> find(request, site))
-            .withQuery("prefix");
+            "GET",
+            ListRoutes.PATH + "/{entry}",
+            Route.Access.LOOKUP,
+            request -> find(request, site))
+        .withQuery("prefix");
   }
 
   private static CompletableFuture<Reply> find(Request request, SiteApi site) {

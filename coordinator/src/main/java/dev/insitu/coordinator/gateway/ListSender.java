@@ -197,7 +197,7 @@ public final class ListSender {
             follower.lists.forEach(
                 (list, transfer) -> {
                   if ((all || !transfer.isTrickling(nowMs))
- && !transfer.held().equals(alertLog.lists().heldBy(site, list))) {
+                      && !transfer.held().equals(alertLog.lists().heldBy(site, list))) {
                     note.addHeld(
                         ListHeld.newBuilder()
                             .setList(list)

@@ -37,8 +37,8 @@ final class ListTransfer {
 
   /**
    * A site is brought up to date at most once in each such period. While rules keep adding entries,
-   * those share an update's headers, and all sites need the same update. An entry is due at a site a
-   * second after its alert is, and the line and the site's log need the rest of that.
+   * those share an update's headers, and all sites need the same update. An entry is due at a site
+   * a second after its alert is, and the line and the site's log need the rest of that.
    */
   private static final long EDITS_EVERY_MS = 750;
 

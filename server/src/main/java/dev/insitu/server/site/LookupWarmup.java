@@ -52,7 +52,8 @@ final class LookupWarmup {
             run(site, CONNECTIONS);
             LOG.info("This member has rehearsed its lookups");
           } catch (IOException failure) {
-            LOG.warn("The first lookups may be slow, as a rehearsal failed: {}", failure.toString());
+            LOG.warn(
+                "The first lookups may be slow, as a rehearsal failed: {}", failure.toString());
           }
         };
     new DefaultThreadFactory("warm-up", true).newThread(rehearsal).start();
@@ -67,7 +68,8 @@ final class LookupWarmup {
             HttpLimits.DEFAULT);
     try (HttpServer server = Api.forLookups(settings, site)) {
       for (int connection = 0; connection < connections; connection++) {
-        try (Socket socket = new Socket(server.address().getAddress(), server.address().getPort())) {
+        try (Socket socket =
+            new Socket(server.address().getAddress(), server.address().getPort())) {
           socket.setSoTimeout(TIMEOUT_MS);
           for (int question = 0; question < QUESTIONS_EACH; question++) {
             ask(socket, pathOf(question));
@@ -78,7 +80,9 @@ final class LookupWarmup {
     }
   }
 
-  /** For entries, for texts that they begin, and for others. Clients may or may not escape a plus. */
+  /**
+   * For entries, for texts that they begin, and for others. Clients may or may not escape a plus.
+   */
   private String pathOf(int question) {
     String entry =
         URLEncoder.encode(entries.get(question % entries.size()), UTF_8).replace("+", "%20");
@@ -89,8 +93,13 @@ final class LookupWarmup {
   /** Whatever the answer is, it ends with its JSON. */
   private void ask(Socket socket, String path) throws IOException {
     String request =
-        "GET /v1/lists/" + list + "/" + path + " HTTP/1.1\r\nHost: rehearsal\r\nAuthorization: Bearer "
-            + token + "\r\n\r\n";
+        "GET /v1/lists/"
+            + list
+            + "/"
+            + path
+            + " HTTP/1.1\r\nHost: rehearsal\r\nAuthorization: Bearer "
+            + token
+            + "\r\n\r\n";
     socket.getOutputStream().write(request.getBytes(UTF_8));
     for (String text = ""; !text.stripTrailing().endsWith("}"); ) {
       int count = socket.getInputStream().read(answer);
