@@ -190,3 +190,9 @@ From second 60 to the first kill, none of 22,000 alerts was late. The steady sto
 
 The load had not ended with the run, so the checker counts three matches of its last seconds as missed. None was false or repeated. The run took 138 core-hours.
 We first blamed the spared voter alone for the slow commits, but it was needed for a majority after both deaths.
+
+## The seventh run: questions
+Since the sixth, a site that is left out at a promotion owes no scan, the log's threads run ahead of the shards, and a team that is merely behind keeps its work.
+
+1. Does the location's loss now leave commits quick, the shards warm and the next standby copying?
+2. What is left of the late alerts and the named sites when the hosts take less? We start a few machines too many, let all compute for some seconds, and keep those that got the most done.
