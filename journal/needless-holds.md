@@ -68,4 +68,4 @@ Only a list ruled it out, and three things kept that answer at the site: no push
 - An alert's evidence would have shown other rules' lookups. They are taken out when it is proposed.
 - A choice goes along as a text does, if it is as short.
 
-Eleven of the 17 cases of `RejectedEventTest` failed before. The example rules have no list, choice or join, so their pushes are the same.
+Eleven cases of `RejectedEventTest` failed before, and seed 970000007709 is now on time too. The example rules have no list, choice or join, so their pushes are the same.

@@ -194,11 +194,8 @@ class LateAlertsTest {
 
   @Test
   @Tag("slow")
-  @ExpectedToFail(
-      value = "A site's last report had an event without the columns that rule it out.",
-      withExceptions = KnownBug.class)
   void theOrdealIsOnTimeWhileASiteFlapsAndACoordinatorIsPaused() {
-    assertOnTime(new Ordeal(970_000_007_709L, false, null).run().verdict().violations());
+    assertThat(new Ordeal(970_000_007_709L, false, null).run().verdict().violations()).isEmpty();
   }
 
   @Test
