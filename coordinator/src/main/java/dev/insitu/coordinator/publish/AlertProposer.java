@@ -83,6 +83,16 @@ public final class AlertProposer implements Proposer {
     long bytesInFlight;
 
     /**
+     * Pending windows come by the ten thousand when a team is promoted or another site is lost. No
+     * deadline depends on them, so they get no more room ahead of an alert than blocks do.
+     */
+    boolean hasNext(int mostPendingBytes) {
+      return !queued.isEmpty()
+          && (bytesInFlight < mostPendingBytes
+              || !(queued.element().command() instanceof Command.Pending));
+    }
+
+    /**
      * An entry costs six datagrams, so what no deadline depends on waits for one that goes anyway.
      */
     boolean needsEntry() {
@@ -338,7 +348,7 @@ public final class AlertProposer implements Proposer {
     long total = inOrder.stream().mapToLong(flow -> flow.bytesInFlight).sum();
     int entryBytes = ENTRY_BYTES;
     for (Flow flow : inOrder) {
-      while (!flow.queued.isEmpty()
+      while (flow.hasNext(blockWindow.bytes(0))
           && (total < windowBytes || flow.bytesInFlight * flows.size() < windowBytes)) {
         if (entryBytes >= ENTRY_BYTES) {
           entries.add(new ArrayList<>());

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.publish;
 import static dev.insitu.alertlog.TestLog.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.alertlog.TestLog;
 import dev.insitu.alertlog.sent.Keying;
 import dev.insitu.coordinator.sent.SentLogTest;
@@ -67,6 +68,30 @@ class OutboxTest {
   @Test
   void aDistantLogThatHasTimeStillKeepsUp() {
     assertThat(slowestCommitMs(500)).isLessThan(1_200);
+  }
+
+  @Test
+  void aFloodOfPendingWindowsWaitsOutsideTheLogAsBlocksDo() {
+    proposer.setTime(10_000);
+    AlertProposer.Ticket ticket = null;
+    for (int key = 0; key < 50_000; key++) {
+      PendingWindow window = new PendingWindow("each", "+" + key, 5, 0.5, List.of("s0"), false);
+      ticket = proposer.propose(new Command.Pending(List.of(window)));
+    }
+    proposer.flush();
+    assertThat(appends.stream().mapToInt(it -> it.entry().length).sum())
+        .isBetween(1, AlertProposer.WINDOW_BYTES / 8);
+
+    Command.Alert alert = alert("each", "+1", 5);
+    proposer.propose(alert);
+    proposer.poll();
+    assertThat(last().commands()).containsExactly(alert);
+
+    for (int applied = 0; applied < appends.size(); applied++) {
+      proposer.onApplied(appends.get(applied).entry());
+      proposer.poll();
+    }
+    assertThat(ticket.isDone()).isTrue();
   }
 
   /** After a takeover, 640 kB a second come for a log that takes 800. It must never be behind. */
