@@ -59,10 +59,6 @@ final class AppendModel {
   record Parts(AppendEntriesRequest request, List<byte[]> entries) {
     static final Parts BLANK = new Parts(AppendEntriesRequest.getDefaultInstance(), List.of());
 
-    boolean hasUncommitted() {
-      return Followers.endOf(request) > request.getCommittedIndex();
-    }
-
     Append asUsual() {
       return new Append(
           request.getTerm(),

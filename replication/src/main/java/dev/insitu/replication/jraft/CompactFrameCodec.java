@@ -31,24 +31,15 @@ public final class CompactFrameCodec implements FrameCodec {
 
   @Override
   public byte[] encode(Frame frame) {
-    return encode(frame, false);
-  }
-
-  @Override
-  public byte[] encodeInHaste(Frame frame) {
-    return encode(frame, true);
-  }
-
-  private byte[] encode(Frame frame, boolean inHaste) {
     encoder.begin();
-    sending.code(frame, inHaste);
+    sending.code(frame);
     return encoder.finish();
   }
 
   @Override
   public Frame decode(byte[] bytes) {
     decoder.begin(bytes);
-    Frame frame = receiving.code(FrameModel.BLANK, false);
+    Frame frame = receiving.code(FrameModel.BLANK);
     decoder.finish();
     return frame;
   }

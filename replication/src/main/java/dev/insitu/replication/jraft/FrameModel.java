@@ -52,7 +52,6 @@ final class FrameModel {
   private int lastCall;
   private int lastAnswered;
   private int lastForwarded;
-  private boolean isPlain;
 
   /**
    * Takes the entries of the unanswered {@link Call#FORWARD}s, by number: those that went the same
@@ -75,9 +74,7 @@ final class FrameModel {
     this.appends = new AppendModel(coder, this::appendedEntry);
   }
 
-  /** In haste, entries go plainly, unless they are committed and so hold up nothing. */
-  Frame code(Frame given, boolean inHaste) {
-    isPlain = inHaste;
+  Frame code(Frame given) {
     int type = number(Field.TYPE, 0, given.type());
     if (type < 0) {
       lastAnswered = number(Field.ANSWER_NUMBER, lastAnswered + 1, given.number());
@@ -90,7 +87,7 @@ final class FrameModel {
     }
     lastCall = number(Field.CALL_NUMBER, lastCall + 1, given.number());
     if (type == Call.FORWARD.ordinal()) {
-      byte[] entry = entry(given.body());
+      byte[] entry = entries.code(given.body());
       forwardedSameWay.put(lastCall, entry);
       return new Frame(type, lastCall, entry);
     }
@@ -104,7 +101,6 @@ final class FrameModel {
   private byte[] append(byte[] given) {
     Optional<AppendModel.Parts> parts =
         given.length > MOST_MODELLED_BYTES ? Optional.empty() : AppendModel.split(given);
-    isPlain &= parts.filter(AppendModel.Parts::hasUncommitted).isPresent();
     Optional<AppendModel.Append> usual =
         parts.map(AppendModel.Parts::asUsual).filter(it -> Arrays.equals(it.toBytes(), given));
     if (flag(Flag.MODELLED_APPEND, usual.isPresent())) {
@@ -124,7 +120,7 @@ final class FrameModel {
             .map(Map.Entry::getKey)
             .findFirst();
     if (!flag(Flag.FORWARDED, call.isPresent())) {
-      return entry(given);
+      return entries.code(given);
     }
     lastForwarded = number(Field.FORWARD_NUMBER, lastForwarded + 1, call.orElse(0));
     byte[] entry = forwardedOtherWay.get(lastForwarded);
@@ -133,10 +129,6 @@ final class FrameModel {
     }
     coder.allocate(entry.length, 1);
     return entry;
-  }
-
-  private byte[] entry(byte[] given) {
-    return isPlain ? entries.codePlainly(given) : entries.code(given);
   }
 
   private byte[] bytes(byte[] given) {

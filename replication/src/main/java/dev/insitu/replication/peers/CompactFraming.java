@@ -31,12 +31,6 @@ import org.jspecify.annotations.Nullable;
  * busy, and on a shared one every commit would wait behind its entries.
  */
 final class CompactFraming extends ChannelDuplexHandler implements Framing {
-  /**
-   * A frame that has waited longer for the coder is coded in haste. So a backlog, or a thread that
-   * is short of processor time, costs bytes and does not bound what the log carries.
-   */
-  private static final long MOST_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
-
   private record Outgoing(Frame frame, boolean routine) {}
 
   private final Channel channel;
@@ -112,12 +106,8 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
     FrameCodec known = codec;
     if (known != null) {
       for (Outgoing outgoing : waiting) {
-        long dueNanos = System.nanoTime() + MOST_WAIT_NANOS;
         code(
-            () ->
-                System.nanoTime() - dueNanos > 0
-                    ? known.encodeInHaste(outgoing.frame())
-                    : known.encode(outgoing.frame()),
+            () -> known.encode(outgoing.frame()),
             payload -> {
               transport().send(payload, outgoing.routine());
               transport().flush();

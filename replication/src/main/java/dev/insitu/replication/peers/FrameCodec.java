@@ -5,11 +5,6 @@ public interface FrameCodec {
   /** Returns at least one byte. */
   byte[] encode(Frame frame);
 
-  /** The same, but what a commit waits for is coded quickly and not tightly. */
-  default byte[] encodeInHaste(Frame frame) {
-    return encode(frame);
-  }
-
   /** Throws if the bytes are no frame. The connection must then be closed. */
   Frame decode(byte[] bytes);
 }

@@ -74,23 +74,6 @@ class CompactFrameCodecTest {
   }
 
   @Test
-  void inHasteOnlyTheEntriesThatACommitWaitsForGoPlainly() {
-    Map<String, Long> beats = new TreeMap<>();
-    for (int site = 0; site < 40; site++) {
-      beats.put("s" + site, 5L);
-    }
-    byte[] entry = CommandCodec.encode(List.of(new Command.Heard(beats)));
-    byte[] committed = new AppendModel.Append(7, 7, 700, 701, true, List.of(entry)).toBytes();
-    carry(leader, follower, new Frame(APPEND, 1, committed));
-
-    assertThat(carryInHaste(new Frame(APPEND, 2, append(701, entry)))).isGreaterThan(entry.length);
-    assertThat(carryInHaste(new Frame(APPEND, 3, committed))).isLessThan(entry.length / 2);
-    assertThat(carry(leader, follower, new Frame(APPEND, 4, append(702, entry))))
-        .isLessThan(entry.length / 2);
-    assertThat(carryInHaste(new Frame(FORWARD, 5, entry))).isGreaterThan(entry.length);
-  }
-
-  @Test
   void aForwardedEntryIsNotSentBackUnlessItsCallIsOver() {
     byte[] entry = new byte[1000];
     carry(follower, leader, new Frame(FORWARD, 1, entry));
@@ -162,14 +145,7 @@ class CompactFrameCodecTest {
 
   /** Returns the coded size. */
   private static int carry(FrameCodec from, FrameCodec to, Frame frame) {
-    return check(from.encode(frame), to, frame);
-  }
-
-  private int carryInHaste(Frame frame) {
-    return check(leader.encodeInHaste(frame), follower, frame);
-  }
-
-  private static int check(byte[] coded, FrameCodec to, Frame frame) {
+    byte[] coded = from.encode(frame);
     Frame decoded = to.decode(coded);
     assertThat(decoded.type()).isEqualTo(frame.type());
     assertThat(decoded.number()).isEqualTo(frame.number());

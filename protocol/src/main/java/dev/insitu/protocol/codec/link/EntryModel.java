@@ -119,15 +119,7 @@ public final class EntryModel {
 
   /** Takes any bytes, and the decoder none. */
   public byte[] code(byte[] given) {
-    return code(given, commandsOf(given));
-  }
-
-  /** The entry then takes about four times the bytes, and next to no time at either end. */
-  public byte[] codePlainly(byte[] given) {
-    return code(given, List.of());
-  }
-
-  private byte[] code(byte[] given, List<Command> commands) {
+    List<Command> commands = commandsOf(given);
     if (flag(Flag.MODELLED, !commands.isEmpty())) {
       byte[] entry =
           CommandCodec.encode(
