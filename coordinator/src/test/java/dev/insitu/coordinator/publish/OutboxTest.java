@@ -3,7 +3,6 @@ package dev.insitu.coordinator.publish;
 import static dev.insitu.alertlog.TestLog.alert;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.alertlog.TestLog;
 import dev.insitu.alertlog.sent.Keying;
 import dev.insitu.coordinator.sent.SentLogTest;
@@ -11,6 +10,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
