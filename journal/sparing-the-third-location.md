@@ -111,7 +111,7 @@ We had expected 32 for the counted events. The feed no longer doubled before the
 **The commit did not gain at the peak.** Half took up to 150 ms as before, and nine in ten up to 200, for 250. With 1,000 sites and hardly any events, half still took over 100 ms. So the coder was only a part of the cause.
 
 **The lead's death at the peak made 239 alerts late, where it had been 85.** The location's loss made one late. For the 8 s after that death, half of the commits took up to 600 ms, and the log carried about a sixth more than was offered.
-That is the time of a full window of blocks, behind which each alert waited. We could not tell what bounded the log: its leader's threads waited for cores, and it also coded entries for the dead lead's two mirrors. Three changes followed, and none has been measured on real processes:
+That is the time of a full window of blocks, behind which each alert waited. We could not tell what bounded the log: its leader's threads waited for cores, and it also coded entries for the dead lead's two mirrors. [It was the cores](a-log-short-of-cores.md), and not the sparing. Three changes came before we knew that, and none was measured alone:
 
 - The window for blocks is a quarter as wide after a promotion and while commits queue (`BlockWindow`). In a model of a log with a fifth to spare, the slowest commit then takes under 350 ms. A backlog that nears backpressure widens it again.
 - Mirrors without a lead follow the voter of a team that is not active.
