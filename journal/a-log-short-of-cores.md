@@ -31,7 +31,7 @@ Linux shares the cores evenly among all threads that can run. A thread that need
 
 Two more things made it worse.
 
-**Pending windows went around the narrow window for blocks.** Each member proposed 0.5 MB of commands as it was promoted, and the log's pending windows rose to four times their usual bytes. They could fill the alerts' whole window of 1 MB, where blocks had 128 kB.
+**Pending windows went around the narrow window for blocks.** Each member proposed 0.5 MB of commands as it was promoted. We infer that those were pending windows, which then took up to 115 kB a second on the wire, and 17 to 40 before. They could fill the alerts' whole window of 1 MB, where blocks had 128 kB.
 The slow mirror's commits became quick in the second in which its backlog ended.
 
 **A log that was behind had more to do.** To refuse an alert that passes over a newer event, the log's thread read all rows of each left-out site after the alert's fence. The longer a commit takes, the more rows those are.
