@@ -8,7 +8,6 @@ import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.work.BackgroundWork;
 import dev.insitu.coordinator.work.ShardOutput;
-import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
@@ -47,9 +46,6 @@ public final class PullRound {
   /** Of a pattern's window, so many of the latest events are searched for steps. */
   private static final int MOST_STEPS_LOOKED_AT = 1 << 14;
 
-  /** A key whose known events can give at most so much toward a hit is far from one. */
-  private static final double FAR = 1.0 / 8;
-
   public final PullPlan plan;
   public final RequestRound requests;
 
@@ -63,7 +59,6 @@ public final class PullRound {
   private final int round;
 
   private final OwedPulls owed;
-  private final List<SiteId> asked;
 
   /** Sends the pulls. The last round counts only if it was urgent. */
   public PullRound(
@@ -79,7 +74,6 @@ public final class PullRound {
     this.round = follows ? answeredRounds(last) : 0;
     int tries = last != null && follows ? last.requests.tries() : 0;
     Map<SiteId, Request.Pull> pulls = pulls(state, rule, context);
-    this.asked = List.copyOf(pulls.keySet());
     this.requests = new RequestRound(pulls, plan.urgent(), tries, context.nowMs(), output);
     // A rule in its first hour may lag, and its pulls with it.
     boolean due =
@@ -100,27 +94,6 @@ public final class PullRound {
 
   public static int answeredRounds(@Nullable PullRound last) {
     return last == null ? 0 : last.round + (last.requests.isAnswered() ? 1 : 0);
-  }
-
-  /**
-   * Whether all sites that were asked keep to the level, so that any doubt comes from others that
-   * have claimed the key since. A number that is called from everywhere always has such newcomers.
-   * To pull all its events for that would ask every site, and have each push every call.
-   */
-  public boolean isOvertaken(KeyState state, LaneRule rule, EvaluationContext context) {
-    if (plan.level() == WeightLevel.NONE
-        || !rule.isTight()
-        || state.isPaged()
-        || state.heldEvents() * rule.heaviest() > FAR) {
-      return false;
-    }
-    Span span = plan.events();
-    Map<SiteId, Steps> ceilings = KeySnapshot.ceilings(state, rule, span, context);
-    return !asked.isEmpty()
-        && asked.stream()
-            .filter(context::hears)
-            .map(site -> ceilings.getOrDefault(site, Steps.NONE))
-            .allMatch(it -> it.highest(span.firstMs(), span.lastMs()) <= plan.level());
   }
 
   /** Whether a verdict has waited for longer than any pull takes that is answered at once. */

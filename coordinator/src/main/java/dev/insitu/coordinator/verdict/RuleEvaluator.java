@@ -280,18 +280,15 @@ final class RuleEvaluator {
             .map(OpenKey.Proposed::endMs)
             .toList(),
         pull == null ? null : pull.plan,
-        pull == null ? 0 : roundsInVain(pull, key, member, context),
+        // A round is over if it waits only for the sites that this evaluation leaves out.
+        PullRound.answeredRounds(pull)
+            + (pull != null
+                    && !context.slow().isEmpty()
+                    && pull.requests.awaitsOnly(context.unheard())
+                ? 1
+                : 0),
         mayRaise,
         owed == null || owed.mayAwaitExhibits(state.context().nowMs()));
-  }
-
-  private static int roundsInVain(
-      PullRound pull, OpenKey key, LaneRule member, EvaluationContext context) {
-    // A round is over if it waits only for the sites that this evaluation leaves out.
-    int rounds =
-        PullRound.answeredRounds(pull)
-            + (!context.slow().isEmpty() && pull.requests.awaitsOnly(context.unheard()) ? 1 : 0);
-    return rounds > 1 && pull.isOvertaken(key.state, member, context) ? 1 : rounds;
   }
 
   private void moveToBackground(Obligation owed, KeyEvaluation.Input input) {
