@@ -206,6 +206,11 @@ public final class SentIndex {
     return version.get();
   }
 
+  /** To keep a chunk once in each of these is enough. */
+  public long round() {
+    return round.get();
+  }
+
   /** A chunk follows the log from before it is filled, so it misses no row. */
   public synchronized Chunk chunkOf(SentLog.Shelf shelf, Keying keying) {
     return chunks

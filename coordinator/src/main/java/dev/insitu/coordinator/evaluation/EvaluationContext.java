@@ -3,6 +3,7 @@ package dev.insitu.coordinator.evaluation;
 import dev.insitu.alertlog.records.Evidence;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteSet;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.LaneSpec;
@@ -15,6 +16,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -59,8 +61,8 @@ public record EvaluationContext(
     long asOfBeat = topology.beatOf(nowMs + Time.EARLIEST_MS);
     long previewedBeat = asOfBeat;
     long recovering = Shards.NONE;
-    Set<SiteId> unheard = new LinkedHashSet<>();
-    Set<SiteId> slow = new LinkedHashSet<>();
+    List<SiteId> unheard = new ArrayList<>();
+    List<SiteId> slow = new ArrayList<>();
     for (SiteId site : covered) {
       SitePosition position = positions.get(site.seat());
       if (position.heard()) {
@@ -83,8 +85,8 @@ public record EvaluationContext(
         positions,
         asOfBeat,
         previewedBeat,
-        unheard,
-        slow,
+        new SiteSet(unheard),
+        new SiteSet(slow),
         recovering);
   }
 
@@ -141,7 +143,7 @@ public record EvaluationContext(
       return null;
     }
     Set<SiteId> leftOut = allowances.leftOut(rule);
-    Set<SiteId> without = new LinkedHashSet<>();
+    List<SiteId> without = new ArrayList<>();
     long beat = Math.floorDiv(nowMs + Time.EARLIEST_MS, beatMs);
     long previewed = beat;
     long missing = Shards.NONE;
@@ -165,7 +167,7 @@ public record EvaluationContext(
                 positions,
                 beat,
                 previewed,
-                without,
+                new SiteSet(without),
                 slow,
                 missing)
             .forShard(shard);

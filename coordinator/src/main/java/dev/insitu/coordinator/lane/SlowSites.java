@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteSet;
 import dev.insitu.coordinator.work.BackgroundWork;
 import dev.insitu.coordinator.work.Blocker;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -135,21 +136,32 @@ public final class SlowSites {
 
   /** The slow sites that have sent no event in the span which the rule reads. */
   private Set<SiteId> withoutPartIn(KeyState key, LaneRule rule, Span span) {
-    Set<SiteId> rest = new HashSet<>(lane.context().slow());
+    Set<SiteId> slow = lane.context().slow();
+    Set<SiteId> parts = slowPartsIn(key, rule, span);
+    return parts.stream().noneMatch(slow::contains)
+        ? slow
+        : new SiteSet(slow.stream().filter(site -> !parts.contains(site)).toList());
+  }
+
+  /** Those that have, and perhaps sites that are not slow. */
+  private Set<SiteId> slowPartsIn(KeyState key, LaneRule rule, Span span) {
+    Set<SiteId> slow = lane.context().slow();
     WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
     try {
       if (!key.isPaged()) {
+        Set<SiteId> parts = new HashSet<>();
         for (PushedEvent event : PushedEvent.between(key.events(), span.firstMs(), span.lastMs())) {
-          if (rest.contains(event.site()) && event.countsFor(rule, work)) {
-            rest.remove(event.site());
+          if (slow.contains(event.site())
+              && !parts.contains(event.site())
+              && event.countsFor(rule, work)) {
+            parts.add(event.site());
           }
         }
-        return rest;
+        return parts;
       }
     } catch (WorkBudget.Exceeded overrun) {
       // Any event then counts.
     }
-    rest.removeAll(key.sitesIn(span));
-    return rest;
+    return key.sitesIn(span);
   }
 }

@@ -52,6 +52,7 @@ final class IndexView {
     long fromMs = Time.MAX_TIME;
     long version = -1;
     long growth = -1;
+    long keptRound = -1;
     boolean wasAsked;
 
     Source(LongSupplier latestGrowth) {
@@ -174,9 +175,11 @@ final class IndexView {
   boolean keep(Set<SiteId> unheard) {
     boolean isIntact = log.index.version() == version || !forgetDropped();
     sitesFromMs = Time.MAX_TIME;
+    long round = log.index.round();
     sources.forEach(
         (site, source) -> {
-          if (source.wasAsked || unheard.contains(site)) {
+          if (source.keptRound != round && (source.wasAsked || unheard.contains(site))) {
+            source.keptRound = round;
             source.chunks.values().forEach(one -> one.chunk.keep());
           }
           source.wasAsked = false;
@@ -192,6 +195,7 @@ final class IndexView {
     int number = free.removeInt(free.size() - 1);
     SentLog.Shelf shelf = new SentLog.Shelf(period, site.name());
     Followed added = new Followed(log.index.chunkOf(shelf, keying), site, number);
+    added.chunk.keep();
     followed.set(number, added);
     return added;
   }

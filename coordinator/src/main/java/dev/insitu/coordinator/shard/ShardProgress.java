@@ -4,6 +4,7 @@ import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.lane.OpenKey;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteSet;
 import dev.insitu.coordinator.work.ShardBatch;
 import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.coordinator.work.ShardOutput;
@@ -21,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -126,9 +126,10 @@ final class ShardProgress {
   }
 
   private static Set<SiteId> unheardIf(ShardBatch.Sites sites, Predicate<SitePosition> test) {
-    return sites.unheard().stream()
-        .filter(site -> test.test(sites.positions().get(site.seat())))
-        .collect(Collectors.toCollection(LinkedHashSet::new));
+    return new SiteSet(
+        sites.unheard().stream()
+            .filter(site -> test.test(sites.positions().get(site.seat())))
+            .toList());
   }
 
   /** Returns whether the site is owed nothing more. */
