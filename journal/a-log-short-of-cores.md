@@ -47,7 +47,7 @@ We met this by accident, on a rig that we had overloaded until 95 sites were unh
 | Fewer threads for the shards while commits queue | It leaves cores idle, and has no hold on the compilers. Not tried. |
 | Lower the shards' priority. | It needs no privilege. But where a container's processes share its cores, shards would lose to every other program. Not tried. |
 | `-XX:ThreadPriorityPolicy=1` | It warns at each start of an ordinary user, and the Raft library makes its own threads. Not tried. |
-| **Raise the priority of the threads that every alert passes** (`UrgentThreads`). | Chosen: those of the log, the links, control and liveness get `nice` -10. The systemd unit allows that. |
+| **Raise the priority of the threads that every alert passes** (`UrgentThreads`). | Chosen: those of the log, the links, control and liveness get `nice` -10. The systemd unit allows that. It is left out on a host that also has a site's member: on a crowded local cluster, healthy sites were then named, and we suspect that they had lost their turns to those threads. |
 | **Give pending windows only as much room as blocks.** | Chosen. A flood of them now has an eighth of the room after a promotion. The rig has too few to show the gain, so it was not measured alone. |
 | **Keep the keys of a left-out site's last blocks on the heap** (`UnreadKeys`). | Chosen. In its test, 200 alerts that are 200 blocks behind read under 400 rows, where each read 200. It only rules out, so all replicas still decide alike. |
 

@@ -43,9 +43,7 @@ public final class NodeCommand implements Callable<Integer> {
     Shards.useSecret(config.shardSecret());
     System.setErr(Redactor.around(System.err, config.secrets()));
     Node node = start(config);
-    if (config.isCoordinator()) {
-      UrgentThreads.keepAhead(config.data());
-    }
+    UrgentThreads.keepAhead(config);
     Runtime.getRuntime().addShutdownHook(new Thread(node::leave, "leave"));
     node.end().join();
     return 0;

@@ -47,6 +47,7 @@ final class Coordinators {
     int ownCores = (machines.coordinatorCores() + machines.members() - 1) / machines.members();
     options.add("-XX:ActiveProcessorCount=" + Math.max(2, ownCores));
     options.add("-XX:-UseDynamicNumberOfCompilerThreads");
+    options.add("-Dinsitu.ownCores=true");
     // As a node has them once it is given a heap's size.
     options.add("-XX:+UseTransparentHugePages");
     options.add("-Xms%dm".formatted(machines.heapMb()));

@@ -1,5 +1,8 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.host.config.AddressBook;
+import dev.insitu.host.config.NodeConfig;
+import dev.insitu.protocol.cluster.Topology;
 import com.sun.jna.NativeLibrary;
 import dev.insitu.host.NativeFolder;
 import io.netty.util.concurrent.DefaultThreadFactory;
@@ -68,13 +71,27 @@ public final class UrgentThreads {
     this.urgentNice = Math.max(LEAST_NICE, usualNice - STEPS);
   }
 
-  /** For a process that is one coordinator and nothing else. On other systems it does nothing. */
-  public static void keepAhead(Path data) {
+  /** For a process that is one node and nothing else. On other systems it does nothing. */
+  public static void keepAhead(NodeConfig config) {
     Path process = Path.of("/proc/self");
-    if (Files.isDirectory(process.resolve("task"))) {
+    // It keeps commits quick in a takeover, and is off beside a site, whose threads would lose their
+    // turns. The rig turns it on, as it gives the coordinators cores of their own. See
+    // journal/a-log-short-of-cores.md.
+    boolean hasOwnCores = Boolean.getBoolean("insitu.ownCores");
+    if (config.isCoordinator()
+        && (hasOwnCores || !isBesideASite(config.name(), config.topology(), config.peers()))
+        && Files.isDirectory(process.resolve("task"))) {
+      Path data = config.data();
       System.getProperties().putIfAbsent("jna.tmpdir", NativeFolder.forLibraries(data).toString());
       new DefaultThreadFactory("priorities", true).newThread(() -> run(process)).start();
     }
+  }
+
+  static boolean isBesideASite(String node, Topology topology, AddressBook addresses) {
+    String host = addresses.of(node).http().host();
+    return topology.sites().stream()
+        .flatMap(site -> site.members().stream())
+        .anyMatch(member -> addresses.of(member).http().host().equals(host));
   }
 
   private static void run(Path process) {

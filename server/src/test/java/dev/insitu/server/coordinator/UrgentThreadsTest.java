@@ -1,5 +1,9 @@
 package dev.insitu.server.coordinator;
 
+import dev.insitu.host.config.AddressBook;
+import dev.insitu.host.config.Endpoints;
+import dev.insitu.protocol.cluster.Topology;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -30,6 +34,20 @@ class UrgentThreadsTest {
     assertThat(new UrgentThreads(process, (id, nice) -> set.put(id, nice) == null).scan()).isTrue();
     assertThat(set).isEqualTo(Map.of(11, 3 - UrgentThreads.STEPS, 13, 3));
     assertThat(new UrgentThreads(process, (id, nice) -> false).scan()).isFalse();
+  }
+
+  @Test
+  void aCoordinatorThatSharesItsMachineWithASiteIsToldFromOneThatDoesNot() {
+    Topology topology =
+        new Topology(
+            List.of(new Topology.Group("s0", List.of("s0a", "s0b"))),
+            List.of(new Topology.Group("west", List.of("c0", "c1", "c2"))),
+            Topology.DEFAULT_BEAT_MS);
+    Map<String, String> hosts = Map.of("s0a", "a", "s0b", "b", "c0", "b", "c1", "c", "c2", "c");
+    AddressBook addresses = node -> Endpoints.startingAt(hosts.get(node), 7400);
+
+    assertThat(UrgentThreads.isBesideASite("c0", topology, addresses)).isTrue();
+    assertThat(UrgentThreads.isBesideASite("c1", topology, addresses)).isFalse();
   }
 
   /** It lowers one, which needs no privilege. */
