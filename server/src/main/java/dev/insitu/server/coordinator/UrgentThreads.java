@@ -1,10 +1,10 @@
 package dev.insitu.server.coordinator;
 
+import com.sun.jna.NativeLibrary;
+import dev.insitu.host.NativeFolder;
 import dev.insitu.host.config.AddressBook;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.protocol.cluster.Topology;
-import com.sun.jna.NativeLibrary;
-import dev.insitu.host.NativeFolder;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -74,7 +74,8 @@ public final class UrgentThreads {
   /** For a process that is one node and nothing else. On other systems it does nothing. */
   public static void keepAhead(NodeConfig config) {
     Path process = Path.of("/proc/self");
-    // It keeps commits quick in a takeover, and is off beside a site, whose threads would lose their
+    // It keeps commits quick in a takeover, and is off beside a site, whose threads would lose
+    // their
     // turns. The rig turns it on, as it gives the coordinators cores of their own. See
     // journal/a-log-short-of-cores.md.
     boolean hasOwnCores = Boolean.getBoolean("insitu.ownCores");

@@ -1,15 +1,15 @@
 package dev.insitu.server.coordinator;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.insitu.host.config.AddressBook;
 import dev.insitu.host.config.Endpoints;
 import dev.insitu.protocol.cluster.Topology;
-import java.util.List;
-import static org.assertj.core.api.Assertions.assertThat;
-
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
