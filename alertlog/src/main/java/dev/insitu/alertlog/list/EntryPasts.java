@@ -33,12 +33,15 @@ final class EntryPasts {
     EntryPast past = of(head.getName(), entry);
     ListVersion upload = head.getBaseVersion();
     long notedMs = past.hasRemovedMs() ? past.getRemovedMs() : Time.MIN_TIME;
+    boolean wasAdded = past.getAddedIn() > 0 && past.getAddedIn() < upload.getNumber();
     if (isListed) {
       return notedMs;
-    } else if ((past.getAddedIn() > 0 && past.getAddedIn() < upload.getNumber())
-        || (notedMs < head.getReplacedMadeMs()
-            && new ListRows(store, head.getName()).lastUploadLeftOut(head, entry))) {
+    } else if ((wasAdded || notedMs < head.getReplacedMadeMs())
+        && new ListRows(store, head.getName()).lastUploadLeftOut(head, entry)) {
       return Math.max(notedMs, upload.getChangedMs());
+    } else if (wasAdded) {
+      boolean wasGone = past.getAddedIn() <= head.getReplaced().getFloor().getNumber();
+      return Math.max(notedMs, wasGone ? head.getReplacedMadeMs() : upload.getChangedMs());
     }
     return head.hasUnknownRemovalsUntilMs()
         ? Math.max(notedMs, head.getUnknownRemovalsUntilMs())

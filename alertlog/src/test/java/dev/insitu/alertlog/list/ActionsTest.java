@@ -210,12 +210,28 @@ class ActionsTest {
   }
 
   @Test
+  void aLaterPutDoesNotRemoveAnEntryAgain() {
+    act("lasting", "gone", T);
+    act("lasting", "first", T);
+    upload(2, "first", T + 100);
+    act("lasting", "between", T + 110);
+    upload(4, "second", T + 200);
+
+    assertThat(act("lasting", "gone", T + 99, T + 300)).isEqualTo(REMOVED);
+    assertThat(act("lasting", "first", T + 150, T + 300)).isEqualTo(REMOVED);
+    assertThat(act("lasting", "between", T + 150, T + 300)).isEqualTo(REMOVED);
+    assertThat(act("lasting", "gone", T + 150, T + 300)).isEqualTo(ADDED);
+  }
+
+  @Test
   @ExpectedToFail(
       value = "The log does not know which put has dropped it.",
       withExceptions = KnownBug.class)
-  void aLaterPutDoesNotRemoveAnEntryAgain() {
+  void norDoesOneAfterAnEmptyPut() {
     act("lasting", "gone", T);
-    upload(2, "first", T + 100);
+    log.apply(
+        ListCommands.begin(LIST, 2),
+        ListCommands.commit(LIST, ListRun.newBuilder().setId(2).build(), null, T + 100));
     upload(4, "second", T + 200);
 
     var result = act("lasting", "gone", T + 150, T + 300);
