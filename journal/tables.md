@@ -58,12 +58,26 @@ The last two lines differ by more than a lookup, because a rule with a table has
 
 Our first runs of this benchmark were void. Its catalog was of level 8, which has no filled lists, so every lookup was missing. We noticed because limits that differed a hundredfold gave the same count of statements.
 
-### On real nodes, which we can't explain
+### On real nodes
 
 With 12 nodes on eight cores, six senders got a site to save 358,000 events a second, and 101,000 once a rule tested each callee for a prefix. A second run gave 300,000 and 96,000, and 34,000 with a bound for each caller too.
 That is 7 µs an event for the prefix, where `Soak` shows 1. The packed path has not changed the ratio much: lists had given 248,000 and 107,000 on three cores.
 On a crowded machine, a list of 100,000 entries also cut the rate to under a third, and the same rule with `LIKE` did not cut it. No batch was refused, and the cores' threads were far from full.
-So something paces the senders. We suspect `AdmissionControl`, which slows to a half or a twelfth when a report is late, but have not shown it. **Look there first.**
+We suspected `AdmissionControl`. **That was wrong:** it only refuses, and it had refused nothing. It is the rule's work after all.
+Each sender waits for its answer, and a save passes through the core thread several times. So senders stand still while a beat is indexed, and that work adds to each event's time even if the thread is half idle.
+Those nodes also had only the quick compiler, under which the test costs three times what it does in `Soak`.
+
+This is the same phase with 1.3 million rows, on eight idle cores. Of three runs of each commit, only those on a quiet host count: one before and two after.
+
+| | events a second, without and with the prefix | the rule's µs an event, by those | by the core threads' time |
+| --- | --- | --- | --- |
+| the quick compiler | 437,000 and 233,000 | 2.0 | 1.9 |
+| both compilers | 427,000 and 361,000 | 0.4 | 0.7 |
+| the quick compiler, after the change below | 426,000 and 292,000 | 1.1 | 1.2 |
+| both, after it | 410,000 and 368,000 | 0.3 | 0.5 |
+
+Half of that work was making an event of each row, with all its columns, only to read one answer. `SavedBlock` now unpacks just the test's operand. With both compilers the gain is within the noise.
+With a bound for each caller as well, senders do get 429. That phase gave 198,000 and 229,000 before, and 157,000 to 210,000 after, so it may have lost something. The runs on a crowded host ranged as widely.
 
 ## Bringing it to the sites
 
