@@ -73,3 +73,6 @@ With 24 rules (`--print 21`), 350,000 events a second overloaded the active team
 | With allowances, each pull goes to all sites. | Headers are half of all bytes. With 24 or 200 rules, pulls and limits come first in the collapse. | Call centres are near many rules at once. Let such a key be watched at the sites, so that it is asked for once and not in each beat. |
 | Batches wait for tens of seconds even at the steady rate. | The slowest 1% took 11 s and more. | Not traced. Twenty members share a machine, and some machines lost a third of their time. |
 | The standing claims of 300 million phones were never loaded. | With allowances, a roll call leaves few. | Play days of the doubtful calls only. |
+
+## The fourth run: questions
+A site that is left out at a promotion now owes no scan, and the report says which batches were slow. Does the load fall after a location's loss in the surge, and is the next standby warm? Do 24 rules hold, now that slow sites cost the shards less?
