@@ -72,6 +72,18 @@ One run with the priority alone is left out, since the spinning threads began at
 
 A fourth pair ran on a busier machine, with seed 9100. With neither, commits took 981 ms, the backlog reached 154%, and **sites refused batches, as in the fifth run.** With both, they took 195 ms and it reached 60%. But 22 and 24 alerts were late, since the shards were short of time too.
 
+## At the full size
+One run of ab3724bfe had the priority, `UnreadKeys` and the uncoded entries, and others' changes too. It had no limit on pending windows yet.
+
+| the ten seconds around | e09a2ea1f | ab3724bfe |
+| --- | --- | --- |
+| the lead's death: half, 90% and 99% of commits, ms | 150, 600, 1,500 | 125, 250, 1,000 |
+| late alerts | 10 of 2,036 | 7 of 2,061, by up to 232 ms |
+| the location's loss: commits | 2,000, 5,000, 5,000 | 150, 250, 400 |
+| late alerts | 9 of 815 | 0 of 795 |
+
+**That does not prove the priority's gain.** This time the promoted machines were 12% idle or more in every second, and no flood of pending windows came.
+
 ## What stands in the way
 - A priority makes no processor time. The shards now wait in the log's place, and an alert needs them too.
 - A process that may not raise priorities only says so in its log. That is the usual case in a container.
