@@ -21,7 +21,7 @@ The active team follows the same rule, or a promotion half way would load the re
 If none comes in three minutes, the holders stop saying that they hold those shards, and the newcomer loads them from the sites. With one team, or at level 14, they do so at once, which is the old behaviour.
 
 `tools/promotion.pml` now has balance. If the standby's own balance is not asked for, the two teams can change roles for ever. Spin also showed that a failure in mid-move makes that move happen twice, which costs no load.
-It holds with three changes. With four, Spin finds two spare moves: a location dies while another is still two epochs behind, and both survivors take over. That costs time and no answer, and we left it. The model leaves out the members within a team.
+It holds with three changes. With four, Spin finds two spare moves: a location dies while another is still two epochs behind, and both survivors take over. [That has since been mended](flapping.md#the-model). The model leaves out the members within a team.
 
 ## A member that was paused
 It used to forget all, since "all that it believed is stale". That is true of who is alive, but its keys are only *behind*, and its cursors say by how much. A standby whose feed has stopped is in the same state, and can already be rewound or promoted.
@@ -93,7 +93,7 @@ But the dead lead's third took **64 s** to copy, where it had taken 27, and a wh
 So we infer that their copies were all nearly finished and none was, and that all were dropped for the preferred member's. More shards at a time have made that worse. Why they got only 1.8 MB a second is not traced: suspect the pace, which now also counts the wait for the coding.
 
 ## What stands in the way
-- **A copy that has been begun does not count as held,** so a member's return throws it away. The heartbeat would have to name those shards too.
+- **A copy that has been begun does not count as held,** so a member's return throws it away. [The member now waits for it](flapping.md#what-made-the-standby-cold).
 - **A death** takes keys out of the location, and a copy must cross the line. 3 s of its time are the wait after a promotion, the pace's start and the last commit.
 - **A site that was away during a cold takeover** still costs a whole copy when it returns. A copied shard inherits the debt, so it would need that site's snapshot and a replay by *all* sites since the takeover, which soon is more than the copy.
   The standby could take only the snapshot, and drop the replay once the owner's checkpoint has. We did not build that, since it needs a new case in the proof.
