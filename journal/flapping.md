@@ -57,3 +57,6 @@ The model then has 13 million states and no error, and the script checks that ca
 - **The copy delays the promoted team's alerts.** At the full size, with the lead dead at the peak, commits took 105 to 140 ms and pulls 110 to 125 while an owner gave 8 MB a second. Without a copy they take as long.
   When the promoted team had no core to spare, the pace fell to 0.15 MB a second by itself. The late alerts come in the two seconds before the copy begins. So we left it.
 - **A promotion makes holes in the demoted team's reports.** In the simulator only the threefold ones did, even with commits of 3 s.
+- **Keeping the compiler from speculating shortens a promotion.** At the full size, a promoted member threw compiled code away 409 times in its first second, against a few a second before.
+  `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` forbids those guesses. In one rig run of each, with 2.5 million phones on 3 cores, the slowest alerts at a lead's and a location's death took 1,515 and 1,407 ms with it, and 1,377 and 1,514 without.
+  The active team took a quarter more processor time before the faults. Three larger pairs ran on a starved host, and showed nothing. So the options are not set. They may yet help where a promotion finds no core to spare.
