@@ -28,3 +28,18 @@ No variant was on time, and none differs by more than two runs of the same do. S
 ## What stands in the way
 A batch is saved whole, and a beat has one watermark for all keys. To let a light key pass a burst, a site would have to close the beat for the keys that it has filtered, and name the rest, as [previews](previews.md) do for reports that are already written.
 It would also have to close later beats meanwhile. That is a rule's backlog, by key instead of by rule.
+
+## More cores do not cure it
+We later gave the same clusters 16 idle cores, on which their nodes also have the optimizing compiler. Each node still sees two processors, so a coordinator has as few threads as before. One run each, and two of the skewed keys on eight.
+
+| late alerts of other keys, and the slowest | eight cores | 16 |
+| --- | --- | --- |
+| skewed keys | 16 of 180 and 25 of 221; 4.2 s | 2 of 244; 2.5 s, in the first 5 s |
+| 168,000 matches | 13 of 214; 3.5 s | 18 of 139; 6.3 s |
+| 21,000 with 6,300 readers | 4 of 71; 3.0 s | 9 of 71; 4.3 s |
+| 60 costly keys | none | not run |
+
+So the skewed keys are mostly short of cores, but the floods of matches are not only that. We did not profile those runs. On eight cores the standby's shards took as much as the active team's, and both together a quarter of the machine.
+
+Under the skewed keys the main rule says `lagging`, and we guessed that `CostlyRuleDetector` blamed it again. In 13 s of the same calls in the simulator, no site let any rule lag.
+The profile has one peak: a quarter of the active coordinator's time goes into `Windows.of`, which tests each of a busy key's events for its relevance again at every evaluation. That is some 5% of the machine in each team, so we did not expect a cache to be enough, and built none.
