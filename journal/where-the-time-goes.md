@@ -196,3 +196,6 @@ Since the sixth, a site that is left out at a promotion owes no scan, the log's 
 
 1. Does the location's loss now leave commits quick, the shards warm and the next standby copying?
 2. What is left of the late alerts and the named sites when the hosts take less? We start a few machines too many, let all compute for some seconds, and keep those that got the most done.
+
+## A calm run: question
+What do ordinary calls cost on the wire with the standby, once the windows are full, and does a run with no fault keep every promise? A claim's cost depends on the number of phones, so a smaller run can't tell.
