@@ -98,7 +98,7 @@ We ran them only together, which gave 2,164. The log's copies fell from 1,286 to
 
 ## What is left
 
-[docs/costs.md](../docs/costs.md#whole-rulebooks) has the figures. We had aimed at 120 for the twelve rules and 300 for the four, and at a tenth of `central` for the desk. All three were missed, and the four rules gained only 1%. The median delays of the twelve and the four stayed at 465 and 532 ms.
+[docs/costs.md](earlier-costs.md#whole-rulebooks) has the figures. We had aimed at 120 for the twelve rules and 300 for the four, and at a tenth of `central` for the desk. All three were missed, and the four rules gained only 1%. The median delays of the twelve and the four stayed at 465 and 532 ms.
 The runs on new seeds, the sweep and the comparison of rulebooks with their rules alone did not finish within the time limits that we gave them. At be6db4e8, five of twenty rulebooks cost 1.13 to 1.69 times their rules alone.
 
 - **The twelve rules** cost about 80 while no busy key is near a bound. On the dearest seed, the windows of two alerts are 5,300 events, or about 65 more, so its floor is over 120. One near miss has 8,800 further pushes.

@@ -42,7 +42,7 @@ To see how often it fails, a trial build referred to even single events, and loo
 | **with references** | 58 | 108 |
 | from four events on, and not eight | 58 | 104 |
 
-The rig's history keeps one harmless call in eight, so its windows had only 36 events. What is left does not grow with them: 7.6 exhibits, the window and a reference. At the full size that would make 18 of the peak's 57.
+The rig's history keeps one harmless call in eight, so its windows had only 36 events. What is left does not grow with them: 7.6 exhibits, the window and a reference. So we expected 18 of the peak's 57.
 
 ## Two smaller changes
 
@@ -53,6 +53,20 @@ The rig's history keeps one harmless call in eight, so its windows had only 36 e
 
 The second is from minutes 2 and 3 of `traffic mixed --sites 40 --phones 90000 --onset 0 --seed 9303`, simulated with the three example rules. Keys take a byte more at the full size, so it saves more there.
 [An earlier try](naming-relayed-pushes.md#what-each-further-change-gains-alone) had gained nothing, but sites did not cut their claims then. Our first measurement gained nothing either: it had four sites, whose allowances make cuts needless.
+
+## At the full size
+One run of ab3724bfe had all three changes, and other work too. None of its alerts was missed, false or double, and 19 of 41,040 were late.
+
+| wire bytes per 1,000 events | steady, before | now | the peak, before | now |
+| --- | --- | --- | --- | --- |
+| counted events | 2.1 | 1.5 | 57.3 | 16.2 |
+| alerts | | | 6.0 | 4.0 |
+| the feed | 37.1 | 34.7 | 35.3 | 38.0 |
+| the lines | 146 | 144 | 233 | 231 |
+| all | 265 | **260** | 495 | **445** |
+
+So the steady storm just meets its target, and the peak misses by 15. The feed was a tenth smaller at the peak too, until second 637. Then it doubled for ten seconds, while one machine's sites were starved.
+The standby had not asked again, so the gateways must have sent pushes in full of their own accord. We have not traced why.
 
 ## Not built
 

@@ -19,7 +19,7 @@ The coordinators' shards needed no change.
 
 ## What was measured
 
-[docs/costs.md](../docs/costs.md#several-streams-and-days) has the bytes against `central`. We have not simulated days of traffic at 400 sites.
+[docs/costs.md](earlier-costs.md#several-streams-and-days) has the bytes against `central`. We have not simulated days of traffic at 400 sites.
 
 Fourteen rules of a fraud desk ran together on three real sites, through the kill of a site's leader and of a coordinator, the loss of each disk of one site in turn, and the kill of all nodes.
 All 97 alerts were the reference's, and the slowest was raised 906 ms after its acknowledgement. One rule, for calls at night, had no match at that time of day.
