@@ -32,7 +32,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Takeovers at the full size](full-size-takeovers.md).
 - [Takeovers at a storm's peak, with a site away](full-size-at-the-peak.md).
 - [Where the time goes at the full size](where-the-time-goes.md), with a standby.
-- [A large carrier](a-large-carrier.md): 1,000 sites and 300 million phones on many machines.
+- [A large carrier](a-large-carrier.md): 1,000 sites and 300 million phones on many machines. [A site that is left out at a promotion](left-out-at-a-promotion.md), and [hundreds of slow sites](hundreds-of-slow-sites.md).
 - [A real carrier's traffic](a-carriers-traffic.md), and [what its seldom-seen keys need cost](keys-that-are-seldom-seen.md).
 - [Fifty sites](fifty-sites.md) on the sharded coordinator: bytes, faults and six failures, and [what it can carry](coordinator-capacity.md).
 

@@ -67,7 +67,7 @@ We also thought of having the owners tell the standby how far they have logged. 
 ### A site that is cut off at the same moment
 The log can be ahead of the feed. If the site is then gone, the promoted owner would take its keys for complete, and not list a match that only the log knows of. Such a site is now *absent*, as after a cold takeover.
 Treating every unheard site so would have cost a snapshot after each promotion, since some site is always away. So a gateway relays an empty report in each beat for a site that it has given up.
-A standby that has had one, with no block of that site in the log since, knows that it lacks nothing.
+A standby that has had one, with no block of that site in the log since, knows that it lacks nothing. [The snapshot went later](left-out-at-a-promotion.md).
 
 ## Results
 The trial's command, in turns on 32 idle cores, with seeds 52101 to 52103. The standby had eight cores of its own, and so the sites had 16 where 4f05f160's had 24.
