@@ -61,12 +61,22 @@ No alert came after second 30, and the median batch waited 25 s.
 Does the load now fall after a location's loss in the surge? And do 24 rules hold at 350,000 events a second?
 
 ## The third run (77f7990e4)
-The command was the second's, with seed 95, and [its table is in the manual](../docs/field-test.md#at-a-large-carriers-size). The answer to both questions is no.
+The command was the second's, with seed 95, and the answer to both questions is no.
+
+| seconds | | active cores | bytes per 1,000 events | of those, on sites' lines | slowest alert | late |
+| --- | --- | --- | --- | --- | --- | --- |
+| 0 to 30 | cold start, 350,000 events a second | 4.5 | 4,143 | 3,134 | 527 ms | 0 |
+| 30 to 120 | | 4.1 | 2,383 | 1,757 | 1,956 ms | 0 |
+| 120 to 170 | 3 million a second are offered | 7.1 | 879 | 608 | **7,689 ms** | 2 |
+| 170 to 200 | the active location dies | 13.1 | 1,274 | 1,045 | **13,621 ms** | 8 |
+| 200 to 230 | the surge is over | 10.6 | 9,216 | 6,975 | **9,226 ms** | 5 |
+| 230 to 260 | | 12.0 | 11,541 | 8,652 | 1,647 ms | 0 |
+
 Gathered requests cut the surge's headers on the lines from 730 to 330 bytes per 1,000 events. But the steady part cost 2,380 in all, against 1,620, and the surge already had two late alerts before the loss. We have not traced either, and each is one run.
 
 With 24 rules (`--print 21`), 350,000 events a second overloaded the active team from the first seconds: 15 cores ran and 22 waited. The median batch waited 10 to 24 s, and alerts were over 5 s late. The sites' machines were a fifth idle, so this time the coordinators came first.
 
-## What stands in the way
+## What stood in the way then
 | | the measurement | what might mend it |
 | --- | --- | --- |
 | After a promotion in a surge, sites answer scans without end. | 60 s after the surge: 5,300 bytes of claims per 1,000 events, against 470 before it, and 12 cores. No standby gets a shard meanwhile. | Suspect the replay that each returning site is owed, of all sites' mentions since the first site went away. Among 1,000, one is always returning. |
@@ -76,3 +86,25 @@ With 24 rules (`--print 21`), 350,000 events a second overloaded the active team
 
 ## The fourth run: questions
 A site that is left out at a promotion now owes no scan, and the report says which batches were slow. Does the load fall after a location's loss in the surge, and is the next standby warm? Do 24 rules hold, now that slow sites cost the shards less?
+
+## The fourth run (8498500d0)
+[Its command and table are in the manual](../docs/field-test.md#at-a-large-carriers-size). Half of the sites were now 150 ms from the first active location, and 40 of the sites' machines were the better ones of 50.
+The load falls with the surge: 2,460 bytes per 1,000 events and 3.2 cores a minute later, against 11,540 and 12. Our suspect had been wrong. The scans were owed by sites that were [slow at the promotion](left-out-at-a-promotion.md).
+The batches that wait are no fault of the flow control, since none was refused outside the surge. The members had 120 cores running and 240 threads waiting for one, on a few machines.
+
+With 24 rules (seed 97, no surge, no kill), 132 sites were refusing batches within 10 s and all within 30 s, because the coordinators were busy. Senders gave up, so we did not check the alerts.
+
+| seconds | active cores: running, waiting | bytes per 1,000 events on the lines |
+| --- | --- | --- |
+| 0 to 10 | 17, 19 | 13,400: claims 5,900, headers 5,100, pulls 1,260, limits 530 |
+| 10 to 30 | 14, 15 | 5,850: headers 4,200, pulls 740 |
+| 30 to 60 | 16, 15 | 21,300: pushes 12,100 |
+
+The two runs took about 110 core-hours.
+
+## What stands in the way
+| | the measurement | what might mend it |
+| --- | --- | --- |
+| With allowances, each pull goes to all sites. | Headers are two thirds of the lines' bytes under three rules. With 24, pulls and limits come first in the collapse, and a flood of pushes follows. | Call centres are near many rules at once. Let such a key be watched at the sites, so that it is asked for once and not in each beat. |
+| A team of three has 24 cores. | With 24 rules, 30 to 36 threads wanted one. | Larger teams are untried. |
+| The standing claims of 300 million phones were never loaded. | With allowances, a roll call leaves few. | Play days of the doubtful calls only. |
