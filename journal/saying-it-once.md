@@ -34,7 +34,7 @@ The blocks are read only when a revision needs a site that is away, and that its
 **The price:** if the blocks lack an event, the checksum fails, and the revision waits for that site as if nothing had been logged. It can't be wrong. We know of two ways to that. An owner dies just after it has alerted on over 256 events that were not logged yet. Or some coordinator had no room for the site's reports.
 We had feared a third, a restored log, and wrote a guard for it. Its test showed that the checkpoint goes back with the log, so the replay logs those events again. The guard is gone.
 
-To see how often it fails, a trial build referred to even single events, and looked up each reference at once. In parts of 80 seeds of the ordeal, of eight kinds, all of over 1,500 lookups succeeded. The ordeal's tiny limits now also refer to single events.
+To see how often it fails, a trial build referred to even single events, and looked up each reference at once. In eight kinds of the ordeal's seeds, most of them stopped early, all of over 1,500 lookups succeeded where the replica had fetched the blocks. The ordeal's tiny limits now also refer to single events.
 
 | bytes for each of the rig's 1,477 alerts | to the standby | to the third voter |
 | --- | --- | --- |
