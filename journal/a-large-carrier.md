@@ -106,5 +106,5 @@ The two runs took about 110 core-hours.
 | | the measurement | what might mend it |
 | --- | --- | --- |
 | With allowances, each pull goes to all sites. | Headers are two thirds of the lines' bytes under three rules. With 24, pulls and limits come first in the collapse, and a flood of pushes follows. | Call centres are near many rules at once. Let such a key be watched at the sites, so that it is asked for once and not in each beat. |
-| A team of three has 24 cores. | With 24 rules, 30 to 36 threads wanted one. | Larger teams are untried. |
+| A team of three has 24 cores. | With 24 rules, 30 to 36 threads wanted one. [Four fifths of the shards' time](hundreds-of-slow-sites.md) went to evaluating keys that have hundreds of sites. | Larger teams are untried. |
 | The standing claims of 300 million phones were never loaded. | With allowances, a roll call leaves few. | Play days of the doubtful calls only. |
