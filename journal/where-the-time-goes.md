@@ -199,3 +199,6 @@ Since the sixth, a site that is left out at a promotion owes no scan, the log's 
 
 ## A calm run: question
 What do ordinary calls cost on the wire with the standby, once the windows are full, and does a run with no fault keep every promise? A claim's cost depends on the number of phones, so a smaller run can't tell.
+
+## The eighth run: question
+The brief's sites save each event on two machines, and no run with a standby has had three members at every site. Does the seventh run's schedule hold with them, and what do their links add to the bytes? That needs twice the machines for the sites.
