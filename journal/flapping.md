@@ -14,6 +14,7 @@ They now saw the active team in an old epoch, and an old vote against it, and to
 
 A heartbeat is now dropped if a later one of that location has come by another way. Comparing all of them would be simpler, but a step of the cluster's time would then silence a healthy team.
 A member also says nothing between its pause and the poll that notices it. In three more runs with commits of 2 and 3 s, 24 pauses moved the work 24 times, and nothing was scanned or copied.
+[Counting only fresh votes](#the-model) prevents these takeovers by itself too, but a teammate would still see no active team for a moment.
 The unit tests had missed it because their paused members lost their messages, where a real one reads them late.
 
 ## Behind with the log
@@ -52,6 +53,32 @@ Neither run kept any promise: the machine was too small, and its sites were half
 With four changes of members, `tools/promotion.pml` had two spare takeovers. A location voted while it was two epochs behind, then learned that it was the standby, and took over as well.
 A vote now counts only if its sender knows the latest epoch and choice of a standby. That costs a round trip, and only when a location is lost within one of the last change.
 The model then has 13 million states and no error, and the script checks that case. It also finds an error if an old heartbeat may be taken for news.
+
+## Results
+These ran once each on 1a665bed8 and 32 idle cores, with `rig --phones 6000000 --lose 2=s7 --matches 20 --history 105 --history-speed 3 --down 15` and seeds 9211 to 9216. The faults of a run were about 30 s apart, and 45 s in the last.
+No alert was late or wrong, no healthy site was named, no batch was refused, and no takeover followed another.
+
+| R | faults | alerts | slowest, ms | pending list, ms | warm again after, s |
+| --- | --- | --- | --- | --- | --- |
+| 80 | `active-first` dies, `active-last` is paused, the location dies | 1,580 | 1,491 | 184 | 4.8, 5.7, 8.0 |
+| 150 | `log-leader` dies, `standby` is paused, the location dies | 1,580 | 1,849 | 61 | 5.2, 4.0, 8.9 |
+| 80 | `active-first` is paused, `active-last` dies, the location dies | 1,580 | 1,421 | 74 | 5.5, 4.8, 7.0 |
+| 150 | `log-leader` is paused, `standby` dies, the location dies | 1,580 | 1,477 | 92 | 6.5, 5.0, 8.7 |
+| 150 | the location dies | 500 | 1,529 | 144 | 7.5 |
+| 80 | the location dies three times | 2,160 | 1,427 | 188 | 6.5, 6.5, 7.0 |
+
+That is three fifths of [the earlier runs'](staying-warm.md#every-kind-of-failure) phones, so the two can't be compared. The other runs were worse:
+
+| runs | outcome |
+| --- | --- |
+| six with 10 million phones on bd7ea3377, whose cores waited 400 to 2,700 s for their host. Three had the compiler's options below. | The sites were 15 to 105 s behind before the first fault. One run had 4 late alerts of 1,040. In the others 401 to 1,029 were late, and all sites were named. |
+| two with 2.5 million phones at R = 150, on 16 cores of which other programs took 10 and 6 | The first began 29 s behind, and had 320 late alerts of 2,000. The second had none, and named one site before any fault. In both, the work moved only when a fault called for it. |
+| one coordinator in each team, on cores that a test run shared | Five takeovers in a storm made 9 of 3,545 alerts late, and a site's cut just after a takeover 7 of 1,784, by up to 0.7 s. The first also named a healthy site before any fault. The takeovers took 0.6 to 0.8 s, which points to [slack](slack-after-a-stall.md). |
+
+## What is left
+- Two members that stand still together make their team degraded. With no warm standby, it then yields to a cold team. While they stand still, nobody can tell that from their deaths.
+- A promoted team logs again the events that the log may lack, though the demoted team's survivors still send theirs. We did not measure what that adds to a slow log.
+- At the full size, the third voter once called itself unfit half a second after the leader's death, as if it alone had lost the leader. We did not trace that.
 
 ## Wrong guesses
 - **The copy delays the promoted team's alerts.** At the full size, with the lead dead at the peak, commits took 105 to 140 ms and pulls 110 to 125 while an owner gave 8 MB a second. Without a copy they take as long.
