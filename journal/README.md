@@ -573,6 +573,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 
 **The checks**
 - [The list of promises](list-of-promises.md), and [how each has fared](promises.md)
+- [The independent check of 0.8.0](check-of-0.8.0.md)
 - [Checks that excused more than the promises do](strict-checks.md)
 - [The ordeal missed bugs at the limits of a report](auditing-the-invariant.md)
 - [The ordeal found none of the testers' wrong alerts](ordeal-mixes-features.md)
