@@ -54,3 +54,16 @@ The first 123 ran before the fixes, 30 on a part of them, and 89 on all but the 
 | 2000902000077 | An evaluation has an event twice. | **Mended.** After a power loss the coordinators' clock was 3 s behind, so the gateway noted an earlier beat than the site had reported. The clock caught up, and a late copy of the site's greeting then looked like a site that had gone back in time. So a report was read again. A restatement followed, and no alert was wrong. For 2 s after such a beat, no greeting takes the stream back (`SiteGatewayTest`). |
 | 2000900000091 | A status names a site after its fault. | The site had lost disks while the coordinators were down, so its gateway dropped its reports until the log had the loss. In that time the probers' first answers were late, and it was given up. A site that waits only for the log is now spared (`SiteGatewayTest`). |
 | 2000901000007 | Matches have no alert. | It has tiny limits, and its replay was still under way when the run ended. We did not run it for longer. |
+
+## After the last three open seeds
+
+Those were [a refused alert that its successor had counted on](refused-forerunner.md), [a hold that only a list could lift](needless-holds.md#lists-choices-and-joins), and [a wait that only the standby had](gaps-for-nothing.md).
+
+We then ran 395 new seeds, again far short of 2,000: 82 with the second of those fixes just made, 177 on aabf8bb8f and 136 on 6fd3cd8aa. They were drawn from all families but the late streams, with and without the standby's faults, slow sites, actions, tables and small allowances.
+Seven in eight of those that simulate hours were left out. 351 broke no promise, and 42 were only late, which we did not trace. At idle priority on a full machine, eight threads had ended no seed in 19 minutes.
+**No new seed with late streams ended.** One takes about ten minutes of a core, and its profile is flat.
+
+| seeds | what the checker says | what we found |
+| --- | --- | --- |
+| 10000300004110078a, 20970004120062a | Matches have no alert. | Both have tiny limits, and end before their loads do. With 600 and 500 s of calm, no match is missed. |
+| 10010001000009205, which is not of this campaign | An alert leaves out a healthy site. | **Open.** The site came back while the log had no majority, and the active team rested. When that went on 6 s later, it alerted before it had asked the site again. The site's backlog was indeed missing. |
