@@ -8,20 +8,23 @@ against the reference. [The benchmarks' README](../benchmarks/README.md) says wh
 
 ## Version 0.8.0
 
-Two rounds of 4cba56a04, with the command below and seeds 8331 and 8332. Each round had the three systems side by side, on six cores each and Flink on four, which changed from round to round.
+Three rounds of 4cba56a04, with the command below and seeds 8331 to 8333. Each round had the three systems side by side, on six cores each and Flink on four, which changed from round to round.
 A full run of the tests shared the machine and those cores, so the bytes hold, but the times are rough. `central` was not run again.
 
 | system | bytes per 1,000 events | of those, on sites' links | alert p50 (ms) | slowest alert (ms) | cores at the centre | cores at all sites | alerts checked | promises broken |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- |
 | adaptive, round 1 | 192 | 63 | 599 | 825 | 0.59 | 1.77 | 59 | 0 |
 | adaptive, round 2 | 202 | 72 | 597 | 867 | 0.63 | 1.87 | 56 | 0 |
+| adaptive, round 3 | 198 | 71 | 586 | 936 | 0.70 | 1.92 | 56 | 0 |
 | baseline, round 1 | 359 | 101 | 489 | 766 | 0.17 | 1.94 | 59 | 0 |
 | baseline, round 2 | 373 | 112 | 539 | 840 | 0.19 | 2.02 | 56 | 0 |
+| baseline, round 3 | 371 | 105 | 654 | 905 | 0.24 | 2.57 | 55 | 0 |
 | flink, round 1 | 3,828 | 3,828 | 449 | 1,248 | 0.31 | not measured | 58 | 0 |
 | flink, round 2 | 3,834 | 3,834 | 499 | 906 | 0.32 | not measured | 56 | 0 |
+| flink, round 3 | 3,835 | 3,835 | 417 | 649 | 0.34 | not measured | 55 | 0 |
 
-Insitu sends 54% of the baseline's bytes. Flink sends 19 times as much in all, and 57 times as much on the sites' links.
-Its median alert comes about 120 ms sooner than ours, and the baseline's 80 ms. Our coordinators take 3.4 times the baseline's processor time.
+Insitu sends 54% of the baseline's bytes. Flink sends 19 times as much in all, and 56 times as much on the sites' links.
+Its median alert comes about 140 ms sooner than ours. The baseline's comes 30 ms sooner, though its own rounds differ by 165 ms. Our coordinators take 3.2 times the baseline's processor time.
 Seed 8331 cost 189 bytes at 842fa1370, and its median alert took 453 ms there, on cores of its own. So the latest work on bytes, which was on storms and large clusters, gains nothing here, and we can't say whether the build or the machine made alerts slower.
 
 ## With a standby

@@ -76,3 +76,8 @@ A Kafka record's time in another field is the opposite case, where silence gives
 ## Tests
 
 `RepeatsPropertyTest` runs real processes. `SendAgainTest`, `WatchTest` and `SendAndWatchTest` have the single cases, and `UpgradedSenderTest` has progress that 0.7.0 wrote.
+
+## What a follower costs with ids
+
+`benchmarks/watch 100000 90` took 176 MB at 0.7.0, and no row waited over 0.4 s after the first ten seconds. At 4cba56a04, on a busy machine, it kept up too, at 9.2 µs a row.
+But its memory grew from 197 to 308 MB and had not levelled off, and rows waited up to 2.3 s in that span. Each is one run, and we did not trace the growth.
