@@ -67,3 +67,5 @@ Seven in eight of those that simulate hours were left out. 351 broke no promise,
 | --- | --- | --- |
 | 10000300004110078a, 20970004120062a | Matches have no alert. | Both have tiny limits, and end before their loads do. With 600 and 500 s of calm, no match is missed. |
 | 10010001000009205, which is not of this campaign | An alert leaves out a healthy site. | **Open.** The site came back while the log had no majority, and the active team rested. When that went on 6 s later, it alerted before it had asked the site again. The site's backlog was indeed missing. |
+
+A last batch on 6b9288ee8 ended 89 more seeds, of which eight were only late. Seed 100300004140039 has tiny limits too, and misses no match with 600 s of calm.
