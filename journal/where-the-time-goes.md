@@ -110,7 +110,7 @@ Now every voter keeps entries while another is away (47bfd4a37), and a leader ha
 In the second, a voter that was killed never caught up, so the next loss left the log without a majority. Now that every voter keeps entries for an absent one, does the same schedule hold?
 
 ## The third run (735695cff)
-The command and the seed were the same, and [its table is in the manual](../docs/field-test.md#at-the-full-size). The voter caught up in 21 s, and no match was left without an alert.
+The command and the seed were the same. The voter caught up in 21 s, and no match was left without an alert.
 The peak repeated the second run: the last report came by 300 ms in the median beat, a commit took 150 ms, and an alert 796 ms, or 1,254 ms for the slowest 1%. The three runs took 387 core-hours.
 
 The lead's death at the peak made 9 alerts late, where it had been 166. But the location's loss 90 s later was partly cold. The old team had been warm again with two members after 27 s.
@@ -143,6 +143,25 @@ The seed was 83, and from second 200 the western location was active, which is 1
 | cores running in the active team | | 4.9, of which shards 1.6 | |
 | the sites' machines: computing, kernel and network, disk, taken, idle | | 18, 6, 1.6, 10, 65% | |
 | wire bytes per 1,000 events: on the lines, between locations | | 257, 276 | |
+
+| seconds | | bytes per 1,000 events | of those, on sites' lines | alerts p50 / max | late |
+| --- | --- | --- | --- | --- | --- |
+| 0 to 10 | cold start | 2,435 | 1,428 | 1,068 / 1,617 ms | 0 |
+| 10 to 20 | | 1,597 | 673 | 670 / 1,249 ms | 0 |
+| 20 to 60 | a `mixed` storm sets in | 718 | 359 | 639 / 1,289 ms | 0 |
+| 60 to 200 | | 344 | 173 | 933 / **2,214 ms** | 2 |
+| 200 to 220 | a planned handover | 329 | 180 | 875 / 1,276 ms | 0 |
+| 220 to 540 | | 272 | 147 | 826 / **2,044 ms** | 1 |
+| 540 to 600 | its windows fill | 309 | 162 | 866 / 1,722 ms | 0 |
+| 600 to 620 | | 422 | 214 | 932 / 1,718 ms | 0 |
+| 620 to 640 | its peak | 532 | 257 | 946 / **2,279 ms** | 1 |
+| 640 to 650 | four sites are 1 to 5 s slow for two minutes, and a site's leader dies | 532 | 260 | 934 / 1,511 ms | 0 |
+| 650 to 660 | the active lead dies, and the standby takes over | 1,104 | 317 | 1,249 / **3,504 ms** | 239 |
+| 660 to 700 | that coordinator returns | 1,961 | 252 | 1,129 / **2,188 ms** | 2 |
+| 700 to 740 | 100,000 phones dial one number | 1,235 | 187 | 948 / **2,002 ms** | 1 |
+| 740 to 750 | the active location dies | 3,619 | 254 | 1,067 / **2,027 ms** | 1 |
+| 750 to 760 | the next standby is copied | 7,349 | 204 | 1,038 / 1,662 ms | 0 |
+| 760 to 810 | | 1,388 | 201 | 914 / 1,767 ms | 0 |
 
 No alert was missed, false or double, and 247 of 41,598 records were late. The cold start made none late, and the location's loss one, by 27 ms. **But the lead's death made 239 late, by up to 1.5 s,** where it had been 85.
 The standby then took 64 s to be warm. Slow sites with the hot number no longer triple the shards' work: they took 2.2 cores.
@@ -186,10 +205,11 @@ From second 60 to the first kill, none of 22,000 alerts was late. The steady sto
 | 652 | The lead dies, and commits take 240 ms for three seconds. | 10, by up to 0.2 s |
 | 742 | The active location dies. The log's new leader is the first lead, with a JVM that is 70 s old, on its starved host. Commits take 2.6 s, and then 1.4 s, for 10 s in all. The round trips between the machines stay as they were. | 9 |
 | 742 to 802 | The next standby gets none of the 64 shards. | |
-| 760 | A slow site is unheard for 0.7 s. Since another site is away, all 64 shards of the warm team begin to load, for over 40 s. | 1,189, by up to 20 s |
+| 760 | The slow sites recover, and all 64 shards of the warm team begin to load, for over 40 s. | 1,189, by up to 20 s |
 
 The load had not ended with the run, so the checker counts three matches of its last seconds as missed. None was false or repeated. The run took 138 core-hours.
-We first blamed the spared voter alone for the slow commits, but it was needed for a majority after both deaths.
+We first blamed the spared voter for the slow commits, but it was needed for a majority after both deaths. [The log's threads were short of cores.](a-log-short-of-cores.md)
+We also misread second 760. It was the end of two sites' slowness, and they had [owed a whole scan](left-out-at-a-promotion.md) since the first promotion.
 
 ## The seventh run: questions
 Since the sixth, a site that is left out at a promotion owes no scan, the log's threads run ahead of the shards, and a team that is merely behind keeps its work.
@@ -197,8 +217,43 @@ Since the sixth, a site that is left out at a promotion owes no scan, the log's 
 1. Does the location's loss now leave commits quick, the shards warm and the next standby copying?
 2. What is left of the late alerts and the named sites when the hosts take less? We start a few machines too many, let all compute for some seconds, and keep those that got the most done.
 
+## The seventh run (ab3724bfe): 19 late
+The seed was 86, and the machines were the better 50 of 66. That choice did not last: at the peak, two of the sites' machines lost half of their time again.
+No alert was missed, false or double, and 19 of 41,040 records were late. Twelve came between seconds 620 and 650, before any coordinator had died. The lead's death made seven late, by up to 0.23 s, and the location's loss none.
+The next standby was warm after 24 and 26 s. The steady storm cost 260 bytes per 1,000 events (144 on the lines), and its peak 445 (231). Sites with no planned fault were named 4,850 times by alerts, and 27 times by statuses.
+The promoted teams had cores to spare this time, so the run does not show what the threads' priority gains.
+
 ## A calm run: question
 What do ordinary calls cost on the wire with the standby, once the windows are full, and does a run with no fault keep every promise? A claim's cost depends on the number of phones, so a smaller run can't tell.
 
+## The calm run (92751a06c)
+It cost 85 bytes per 1,000 events, against a target of 65, and 59 without a standby. The lines carry 51: headers 24, claims 23 and pushes 3. The feed pays each claim again, 24 of the 34 between locations, and that is the whole miss.
+The active team used 0.94 cores. No alert was late, but slow machines' sites were named even here.
+
 ## The eighth run: question
 The brief's sites save each event on two machines, and no run with a standby has had three members at every site. Does the seventh run's schedule hold with them, and what do their links add to the bytes? That needs twice the machines for the sites.
+
+## The eighth run (6fd3cd8aa): 36 late
+[Its table is in the manual.](../docs/field-test.md#at-the-full-size) Three members add 5 to 7 bytes per 1,000 events on the lines, nearly all headers. The western location was active at the peak, so half of the sites were 150 ms away.
+
+| at the peak: half, 90%, slowest 1%, in ms | the limit | 6fd3cd8aa | the last ones were last because |
+| --- | --- | --- | --- |
+| the sites' reports arrive | 75 for the far half | 125, 175, 300 | |
+| the last of them, by beat | 75 | 350, 600, 1,000 | In 38% of the beats it was one of three sites whose leaders shared a machine that lost 45% of its time. |
+| a pull | 150 | 100, 200, 250 | |
+| a commit | 80 | 150, 250, 400 | not traced |
+| **an alert: half, slowest 1%** | **555** | 915, 1,337 | waiting for that machine |
+| cores running: active, members | | 5.4, 150 | |
+| the sites' machines: computing, kernel and network, disk, taken, idle | | 20, 9, 1.8, 6, 63% | |
+| wire bytes per 1,000 events: on the lines, between locations | | 238, 218 | |
+
+The typical alert takes 1.65 times the limit. The log stayed quick through both deaths, with 99% of the commits under 0.35 and 0.6 s, and nothing flapped or went cold.
+Runs six to eight, the calm run and the large carrier's two took 820 core-hours.
+
+## What stands in the way now
+| | the measurement | what might mend it |
+| --- | --- | --- |
+| Single alerts are late, mostly in the minute after the lead's death. | 30 of the 36, by up to 1.2 s, while the slowest 1% stayed near 2.0 and 1.3 s | We did not trace them one by one. A match waits for a slow site that has a part in it, and the checker excuses only the planned ones. Let the report say which sites each late match had, and how slow those were. |
+| Sites with no planned fault are named. | 22,020 times. Of the six that the report prints, five are those three sites. | Only machines of our own can show how much of that is ours. |
+| The standby falls over 5 s behind in a burst. | for 9 s of the cold start, and for 4 to 6 s when the hot number sets in, in both runs | Not traced. |
+| The lines carry too much. | 149 and 238 bytes, against targets of 120 and 180. Pushes are 76 and 134. | |
