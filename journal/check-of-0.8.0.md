@@ -24,6 +24,21 @@ Delays are counted from when an alert was due.
 
 The crowded runs on bd7ea3377 showed that a local cluster's coordinators ran their threads ahead of the sites and the client. 408430d4f ended that. We did not measure its share of the delays.
 
+## The final code
+
+These ran at 5383e780d with new seeds, each alone on eight cores, beside two other clusters.
+
+| run | alerts | what was broken |
+| --- | --- | --- |
+| lists, `SETTLE`, shadows and cases, under 33 faults | 5,393 | Nothing that it checks. Away from faults the slowest alert took 0.9 s. Near them, where it sets no limit, it took 41 s. |
+| all coordinators, a whole site, and everything killed | 3,547 | No alert was late. There was no pending list for 27 s around the restart of everything. |
+| changes of rules in a storm, through cuts and takeovers | 2,580 | 14 were late, by up to 1.9 s. There was no pending list for 13 s, and standard rules said `lagging` at the start. |
+| sites' leaders fail together with a coordinator, at 150 ms | 1,822 | 2 were late, by up to 0.08 s. |
+| takeovers during a cut; a second cut under `central` | 3,014 | nothing |
+| single faults in turn | 2,479 records | Nothing, and the slowest took 1.7 s. It counts as failed, since its 240 s of traffic ended during fault 19 of 24. |
+
+The trickle of bars, six cases of late and repeated records, actions and tables, and upgrades at once from 0.7.0 and e09a2ea1f shared their cores. All held.
+
 ## Other checks
 
 | check | result |
@@ -31,7 +46,7 @@ The crowded runs on bd7ea3377 showed that a local cluster's coordinators ran the
 | Upgrades at once from 0.1.0 and 0.7.0 to e09a2ea1f, and to 1c7338c13 from e09a2ea1f at once and from 0.7.0 in turn | All data was whole. |
 | 38 cases of users' files and requests, on e09a2ea1f | 36 held. A time in seconds was refused with no hint, which e91babf9a mends. A new leader of the log forgets a webhook's `Retry-After`. |
 | 93 of 138 reproducers of earlier bugs, on three builds | 82 held. Nine could not be set up. Two of those expect a team to stay active when it gains a member, and held once they waited for its next turn. One gave up on costly revisions after 20 s, and a copy that waited got them all. One allows a webhook 15 repeats and saw 31, where the manual now says 64. |
-| Two of 19 hostile clients, on shared cores | An edited blocklist held. Under the coordinators' deaths in turn every alert was on time, but the flood before them waited 3.1 s to be saved. |
+| Two of 19 hostile clients, on shared cores | An edited blocklist held. Under the coordinators' deaths in turn every alert was on time, but the flood before them waited 3.1 s to be saved, which fails that check. Nearly alone on its cores it waited 4.4 s. That is not traced. |
 
 ## Tests and checkers that changed
 
