@@ -129,7 +129,7 @@ class ArchitectureTest {
             "|",
             "FeatureLevel|Message|Plain|CommandCodec|AlertKinds|RuleKinds|SentKinds",
             "FilterChoice|LaneSpec|Selection|EntryCodec|SiteState|Notes|Archives?",
-            "Rulebook|RuleTable|LaneChoice|RestoredVersions|RuleRebase|CatalogGuard",
+            "Rulebook|RuleTable|LaneChoice|RestoredVersions|CatalogMerge|RuleRebase|CatalogGuard",
             "AlertHandler|GapHandler|ListHandler|CaseHandler|CaseDraft|Format8Rows");
     String levels =
         Arrays.stream(FeatureLevel.values())
