@@ -64,3 +64,6 @@ They were read, and none was run against a broken product.
 | `ActionCheck` | **Weaker than the promise.** It accepts a `removed` for a window that ends before the last two puts of a list, or before the last if an earlier one dropped the entry. The product does that too, and an expected failure in `ActionsTest` shows one case. |
 | The rig's `CallFeed` | **A workload that was changed after it failed.** Its history no longer makes [sites withdraw a small allowance](keys-that-are-seldom-seen.md#what-failed-and-what-we-did-not-build), so no run shows that delay. |
 | `PromotionTest`'s standby that never gets warm | It starves three members instead of one, since teammates now keep a newcomer's shards. The assertion is the same. |
+
+## Afterwards
+The authors ran the coordinators' deaths in turn once on each build, side by side with ten cores each and one new seed. The final code held. On e09a2ea1f one alert of 283 was 77 ms late. Neither flood waited too long, so that wait stays untraced.
