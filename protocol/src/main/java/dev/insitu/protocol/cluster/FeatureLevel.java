@@ -4,8 +4,8 @@ import dev.insitu.protocol.codec.UnknownFormatException;
 
 /**
  * The formats and features that a cluster may use. A build reads the data of every level up to its
- * newest, and works at the last release's or its own. It writes only what the cluster's level
- * allows. So the two builds work together, and a node can go back, until an operator raises that.
+ * newest, and works at any from {@link #LOWEST} on. It writes only what the cluster's level allows.
+ * So two builds work together, and a node can go back, until an operator raises that.
  *
  * <p>The level is a part of the catalog. So it lies in the alert log and in each site's log, and it
  * reaches a site no later than anything that depends on it.
@@ -18,16 +18,17 @@ public enum FeatureLevel {
   V12(12, 20, "0.5.0"),
   V13(13, 21, "0.6.0"),
   V14(14, 22, "0.7.0"),
-  V15(15, 23, "0.8.0");
+  V15(15, 23, "0.8.0"),
+  V16(16, 24, "0.9.0");
 
   /** The oldest level whose data this build opens. */
   public static final FeatureLevel OLDEST = V8;
 
-  /** The last release's level, below which this build does not work. */
+  /** The level below which this build does not work. */
   public static final FeatureLevel LOWEST = V14;
 
   /** The highest level of this build, at which a new cluster starts. */
-  public static final FeatureLevel NEWEST = V15;
+  public static final FeatureLevel NEWEST = V16;
 
   private final int number;
   private final int linkFormat;
