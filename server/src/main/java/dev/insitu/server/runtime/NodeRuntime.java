@@ -73,6 +73,7 @@ public final class NodeRuntime implements AutoCloseable {
   private final Optional<Reloaded<HttpsCertificate>> httpsCertificate;
 
   private final EventLoopWatchdog watchdog;
+  private final LiveHeap heap;
   private final ClusterClock clock;
   private final ClockCheckpointer clockCheckpointer;
   private final NodeMetrics metrics = new NodeMetrics();
@@ -109,6 +110,7 @@ public final class NodeRuntime implements AutoCloseable {
     this.signatures = CoordinatorSignatures.follow(config.tls(), this::topology);
     this.identities = new Identities(this);
     this.watchdog = new EventLoopWatchdog(core);
+    this.heap = LiveHeap.ofThisProcess(machine::monotonicMs);
     ClockFile file = new ClockFile(config.data().resolve("clock"));
     this.clock =
         new ClusterClock(config.name(), config.topology(), links, machine.read(), file.read());
@@ -148,6 +150,8 @@ public final class NodeRuntime implements AutoCloseable {
         "insitu_longest_task_seconds",
         "The longest that the core thread spent on one task in the last five to ten seconds",
         watchdog::longestTaskSeconds);
+    metrics.gauge(
+        "insitu_heap_live_bytes", "Heap that the last collection left in use", heap::bytes);
     metrics.coreCounter(
         "insitu_log_failed_appends_total",
         "Entries of this node's own that its log did not take",
@@ -156,6 +160,7 @@ public final class NodeRuntime implements AutoCloseable {
 
   public void start(Role role) throws IOException {
     this.role = role;
+    configThread.repeat(LiveHeap.POLL_MS, heap::poll);
     try {
       log = role.openLog();
     } finally {
@@ -268,6 +273,7 @@ public final class NodeRuntime implements AutoCloseable {
     return Stream.of(
             httpsCertificate.flatMap(it -> it.get().problem(now)),
             appends.warning(),
+            heap.warning(),
             role.warning(),
             connectorRunner.warning(),
             rulesFileCheck.warning())
@@ -452,6 +458,10 @@ public final class NodeRuntime implements AutoCloseable {
 
   public ReplicatedLog log() {
     return log;
+  }
+
+  public LiveHeap heap() {
+    return heap;
   }
 
   public AppendMonitor appends() {
