@@ -1,6 +1,5 @@
 package dev.insitu.benchmarks;
 
-
 import com.sun.management.ThreadMXBean;
 import java.lang.management.ManagementFactory;
 

@@ -22,6 +22,7 @@ import dev.insitu.rules.Value;
 import dev.insitu.server.site.ArchiveStore;
 import dev.insitu.server.site.ScratchPages;
 import dev.insitu.site.Site;
+import dev.insitu.site.archive.HeapStore;
 import dev.insitu.site.ids.IdLimits;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
@@ -147,7 +148,7 @@ public final class Soak implements Network, Callable<Integer> {
         var archives = new ArchiveStore(archive);
         var out = new DataOutputStream(new BufferedOutputStream(Files.newOutputStream(file)))) {
       Site site = site(pages, idPages, archives);
-      site.keepListsOn(listPages);
+      site.keepListsOn(listPages, new HeapStore());
       play(site, out);
       trimIndex = site.trimIndex();
       archives.saveCopy(copy);

@@ -1,6 +1,5 @@
 package dev.insitu.benchmarks;
 
-
 import dev.insitu.lab.traffic.CarrierRules;
 import dev.insitu.lab.traffic.Traffic;
 import dev.insitu.protocol.catalog.Lane;

@@ -121,7 +121,7 @@ public final class Site {
       Function<byte[], CompletableFuture<?>> log) {
     this.floodLimits = floodLimits;
     this.tape = new PagedLog(pages);
-    this.lists = new SiteLists(new PagedLog(new HeapPages()));
+    this.lists = new SiteLists(new PagedLog(new HeapPages()), new HeapStore());
 
     this.position = Topology.indexOf(topology.sites(), node);
     this.topology = topology;
@@ -239,9 +239,12 @@ public final class Site {
     return new HeldRules(state == null ? List.of() : state.lanes(), admission, nowMs);
   }
 
-  /** Gives the lists pages of their own, in place of the heap. Call it before the first entry. */
-  public void keepListsOn(Pages pages) {
-    lists = new SiteLists(new SharedPagedLog(pages));
+  /**
+   * Gives the lists pages and a store of their own, in place of the heap. Call it before the first
+   * entry.
+   */
+  public void keepListsOn(Pages pages, SortedStore store) {
+    lists = new SiteLists(new SharedPagedLog(pages), store);
   }
 
   /** Gives the ids pages of their own, in place of the heap. Call it before the first entry. */

@@ -8,6 +8,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.server.site.ScratchPages;
+import dev.insitu.site.archive.HeapStore;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.store.SharedPagedLog;
 import java.io.IOException;
@@ -70,7 +71,7 @@ public class LookupBenchmark {
   public void fill() throws IOException {
     folder = Files.createTempDirectory("insitu-lookups");
     pages = ScratchPages.mapped(folder, 4 << 20);
-    lists = new SiteLists(new SharedPagedLog(pages));
+    lists = new SiteLists(new SharedPagedLog(pages), new HeapStore());
     lists.noteIndex(0);
     lists.beginAt(ListAnchors.getDefaultInstance(), 0, 0);
     lists.setFilled(List.of("subs"));

@@ -152,14 +152,15 @@ final class Workloads {
                           : one)
               .toList();
       return new Statement.Push(
-          it.lane(),
-          key,
-          it.timeMs(),
-          it.savedBeat(),
-          it.seq(),
-          values,
-          it.columns(),
-          it.replaces()).withExhibit(it.isExhibit());
+              it.lane(),
+              key,
+              it.timeMs(),
+              it.savedBeat(),
+              it.seq(),
+              values,
+              it.columns(),
+              it.replaces())
+          .withExhibit(it.isExhibit());
     } else if (statement instanceof Statement.Claim it) {
       return new Statement.Claim(
           it.lane(), key, it.rule(), it.fromMs(), it.level(), it.violationMs());

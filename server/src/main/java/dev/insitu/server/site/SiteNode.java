@@ -87,6 +87,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   /** Short lists stay in memory, and long ones are read from the disk. */
   private static final long LIST_PAGES_BYTES = 4 << 20;
 
+  /** The same for their edits and expiries. */
+  private static final long LIST_EDITS_BYTES = 4 << 20;
+
   /** Enough for the last full table of ids, which so needs no wait for the disk. */
   private static final long ID_PAGES_BYTES = 4 << 20;
 
@@ -117,6 +120,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final CoreThread witnessThread;
   private final ScratchPages pages;
   private final ScratchPages listPages;
+  private final SpillingStore listEdits;
   private final ScratchPages idPages;
   private final ArchiveStore archives;
 
@@ -167,7 +171,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
                 runtime.core()));
     site.limitIndexes(INDEX_BYTES);
     listPages = ScratchPages.mapped(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
-    site.keepListsOn(listPages);
+    listEdits = new SpillingStore(config.data().resolve("scratch-edits"), LIST_EDITS_BYTES);
+    site.keepListsOn(listPages, listEdits);
     idPages = new ScratchPages(config.data().resolve("scratch-ids"), ID_PAGES_BYTES);
     site.keepIdsOn(idPages, IdLimits.USUAL);
     archives = new ArchiveStore(config.data().resolve("archive"));
@@ -477,6 +482,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     witnessThread.close();
     pages.close();
     listPages.close();
+    listEdits.close();
     idPages.close();
     archives.close();
   }

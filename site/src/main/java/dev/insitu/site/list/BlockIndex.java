@@ -1,9 +1,8 @@
 package dev.insitu.site.list;
 
-import it.unimi.dsi.fastutil.bytes.ByteArrays;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.stream.Stream;
 
 /**
  * The first entry of each block of a {@link SortedRun}, and where that block lies. A search of
@@ -14,77 +13,103 @@ final class BlockIndex {
   private static final int SAMPLE_EVERY = 32;
   private static final int SIZE_BITS = 20;
 
-  private byte[] entries = {};
-  private final IntArrayList starts = IntArrayList.of(0);
+  /** A block has its {@link #digits}, and then its position and size. */
+  private static final int BLOCK_BYTES = 2 * Long.BYTES;
 
-  /** For each block, its {@link #digits} and then its position and size. */
-  private final LongArrayList blocks = new LongArrayList();
+  private final ListSpace space;
+  private ByteBuffer entries;
 
-  /** How many bytes all first entries have in common. */
-  private int common;
+  /** Where each of those entries ends. */
+  private ByteBuffer ends;
 
-  private long[] sample = {};
+  private ByteBuffer blocks;
+  private ByteBuffer sample;
+  private int size;
+
+  /** What all first entries begin with. */
+  private byte[] common = {};
+
+  BlockIndex(ListSpace space) {
+    this.space = space;
+    entries = space.allocate(0);
+    ends = entries;
+    blocks = entries;
+    sample = entries;
+  }
 
   int size() {
-    return starts.size() - 1;
+    return size;
   }
 
   long heldBytes() {
-    return entries.length + 20L * size();
+    return Stream.of(entries, ends, blocks, sample).mapToLong(ListSpace::heapBytesOf).sum();
   }
 
   void add(byte[] entry, long position, int bytes) {
-    int start = starts.getInt(size());
-    entries = ByteArrays.grow(entries, start + entry.length);
-    System.arraycopy(entry, 0, entries, start, entry.length);
-    starts.add(start + entry.length);
-    blocks.add(0);
-    blocks.add(position << SIZE_BITS | bytes);
+    entries = withRoom(entries, entry.length).put(entry);
+    ends = withRoom(ends, Integer.BYTES).putInt(entries.position());
+    blocks = withRoom(blocks, BLOCK_BYTES).putLong(0).putLong(position << SIZE_BITS | bytes);
+    size++;
+  }
+
+  private ByteBuffer withRoom(ByteBuffer buffer, int bytes) {
+    return buffer.remaining() >= bytes
+        ? buffer
+        : space.allocate(buffer.position() + buffer.position() / 2 + bytes).put(buffer.flip());
   }
 
   /** Call it after the last block, and before any search. */
   void finish() {
-    entries = ByteArrays.trim(entries, starts.getInt(size()));
-    starts.trim();
-    blocks.trim();
-    if (size() > 1) {
-      common =
-          Arrays.mismatch(
-              entries, 0, starts.getInt(1), entries, starts.getInt(size() - 1), entries.length);
+    if (size > 1) {
+      common = Arrays.copyOf(entry(0), Arrays.mismatch(entry(0), entry(size - 1)));
     }
-    sample = new long[(size() + SAMPLE_EVERY - 1) / SAMPLE_EVERY];
-    for (int block = 0; block < size(); block++) {
-      blocks.set(2 * block, digits(entries, starts.getInt(block), starts.getInt(block + 1)));
+    sample = space.allocate(Long.BYTES * ((size + SAMPLE_EVERY - 1) / SAMPLE_EVERY));
+    for (int block = 0; block < size; block++) {
+      byte[] entry = entry(block);
+      blocks.putLong(BLOCK_BYTES * block, digits(entry, entry.length));
+      if (block % SAMPLE_EVERY == 0) {
+        sample.putLong(digitsOf(block));
+      }
     }
-    Arrays.setAll(sample, i -> blocks.getLong(2 * SAMPLE_EVERY * i));
   }
 
   long position(int block) {
-    return blocks.getLong(2 * block + 1) >>> SIZE_BITS;
+    return blocks.getLong(BLOCK_BYTES * block + Long.BYTES) >>> SIZE_BITS;
   }
 
   int bytes(int block) {
-    return (int) blocks.getLong(2 * block + 1) & ((1 << SIZE_BITS) - 1);
+    return (int) blocks.getLong(BLOCK_BYTES * block + Long.BYTES) & ((1 << SIZE_BITS) - 1);
+  }
+
+  private long digitsOf(int block) {
+    return blocks.getLong(BLOCK_BYTES * block);
+  }
+
+  private byte[] entry(int block) {
+    int start = block == 0 ? 0 : ends.getInt(Integer.BYTES * (block - 1));
+    byte[] entry = new byte[ends.getInt(Integer.BYTES * block) - start];
+    entries.get(start, entry);
+    return entry;
   }
 
   /** The last block that begins at or before the text's first bytes, or else the first. */
   int blockOf(byte[] text, int length) {
-    int order = Arrays.compareUnsigned(text, 0, Math.min(common, length), entries, 0, common);
-    if (order != 0 || size() <= 1) {
-      return order > 0 ? size() - 1 : 0;
+    int order =
+        Arrays.compareUnsigned(text, 0, Math.min(common.length, length), common, 0, common.length);
+    if (order != 0 || size <= 1) {
+      return order > 0 ? size - 1 : 0;
     }
-    long digits = digits(text, 0, length);
+    long digits = digits(text, length);
     int low = Math.max(0, countBelow(digits) - 1);
-    if (low + 1 == size() || blocks.getLong(2 * (low + 1)) > digits) {
+    if (low + 1 == size || digitsOf(low + 1) > digits) {
       return low;
     }
     // Only the whole entries can tell among the blocks that have the text's digits.
-    for (int high = digits == Long.MAX_VALUE ? size() - 1 : countBelow(digits + 1) - 1;
+    for (int high = digits == Long.MAX_VALUE ? size - 1 : countBelow(digits + 1) - 1;
         low < high; ) {
       int middle = (low + high + 1) >>> 1;
-      if (Arrays.compareUnsigned(
-              entries, starts.getInt(middle), starts.getInt(middle + 1), text, 0, length)
-          <= 0) {
+      byte[] first = entry(middle);
+      if (Arrays.compareUnsigned(first, 0, first.length, text, 0, length) <= 0) {
         low = middle;
       } else {
         high = middle - 1;
@@ -96,22 +121,21 @@ final class BlockIndex {
   /** How many blocks have lower digits. No load depends on a branch, so their waits overlap. */
   private int countBelow(long digits) {
     int group = 0;
-    for (int left = sample.length; left > 1; left -= left / 2) {
-      group += sample[group + left / 2] < digits ? left / 2 : 0;
+    for (int left = sample.capacity() / Long.BYTES; left > 1; left -= left / 2) {
+      group += sample.getLong(Long.BYTES * (group + left / 2)) < digits ? left / 2 : 0;
     }
-    long[] all = blocks.elements();
     int count = group * SAMPLE_EVERY;
-    for (int block = count, end = Math.min(size(), count + SAMPLE_EVERY); block < end; block++) {
-      count += all[2 * block] < digits ? 1 : 0;
+    for (int block = count, end = Math.min(size, count + SAMPLE_EVERY); block < end; block++) {
+      count += digitsOf(block) < digits ? 1 : 0;
     }
     return count;
   }
 
   /** The eight bytes after the common ones, as a number that sorts as they do. */
-  private long digits(byte[] text, int from, int until) {
+  private long digits(byte[] text, int length) {
     long digits = 0;
-    for (int at = from + common; at < from + common + Long.BYTES; at++) {
-      digits = digits << Byte.SIZE | (at < until ? text[at] & 0xFF : 0);
+    for (int at = common.length; at < common.length + Long.BYTES; at++) {
+      digits = digits << Byte.SIZE | (at < length ? text[at] & 0xFF : 0);
     }
     return digits + Long.MIN_VALUE;
   }

@@ -7,8 +7,9 @@ import dev.insitu.protocol.list.Changes;
 import dev.insitu.rules.ListEntries;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NavigableSet;
 import java.util.Objects;
-import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * written, and then takes the place of all below it.
  */
 final class Contents {
-  static final Contents EMPTY = new Contents(new Edits(), null, false);
+  static final Contents EMPTY = new Contents(Layer.NONE, null, false);
 
   private final Layer layer;
   private volatile @Nullable Contents below;
@@ -36,18 +37,30 @@ final class Contents {
     return new Contents(run, this == EMPTY ? null : this, false);
   }
 
-  Contents with(List<Change> changes) {
-    if (changes.isEmpty()) {
+  /**
+   * Of several changes of an entry, the last holds. A removal of what it lacks takes no room, so a
+   * new site keeps nothing of the entries that have come and gone.
+   */
+  Contents with(List<Change> changes, ListSpace space) {
+    NavigableSet<Change> last = new TreeSet<>(Change.ORDER);
+    for (int i = changes.size() - 1; i >= 0; i--) {
+      last.add(changes.get(i));
+    }
+    // A replay that has begun at an unfinished copy does not yet know what the list has.
+    if (downwards().noneMatch(at -> at.unfinishedCopy)) {
+      last.removeIf(change -> !change.present() && find(change.text(), false) == null);
+    }
+    if (last.isEmpty()) {
       return this;
     }
-    return this != EMPTY && layer instanceof Edits edits && edits.isExtensible()
-        ? new Contents(edits.with(changes), below, false)
-        : new Contents(new Edits().with(changes), this == EMPTY ? null : this, false);
+    return layer instanceof Edits edits && edits.isExtensible()
+        ? new Contents(edits.with(last), below, false)
+        : new Contents(
+            new Edits(new EntryTable(space)).with(last), this == EMPTY ? null : this, false);
   }
 
-  /** It shares no table with later versions. */
-  Contents under(Edits edits) {
-    return edits.size() == 0 ? this : new Contents(edits, this, false);
+  Contents under(Lapse lapse) {
+    return new Contents(lapse, this, false);
   }
 
   Contents withCopy(SortedRun copy) {
@@ -111,19 +124,14 @@ final class Contents {
     return downwards().map(at -> at.layer).toList();
   }
 
-  void addRunsTo(Set<SortedRun> runs) {
-    downwards()
-        .map(at -> at.layer)
-        .filter(SortedRun.class::isInstance)
-        .forEach(run -> runs.add((SortedRun) run));
-  }
-
-  /** It errs only toward false. */
+  /** Whether it has the same runs and tables. It errs only toward false. */
   @SuppressWarnings("ReferenceEquality") // Versions share what lies below their edits.
-  boolean hasRunsOf(Contents other) {
+  boolean liesWith(Contents other) {
     return this == other
-        || (layer instanceof Edits
-            && (below == other || (other.layer instanceof Edits && below == other.below)));
+        || (layer instanceof Edits own
+            && other.layer instanceof Edits others
+            && own.table() == others.table()
+            && below == other.below);
   }
 
   private Stream<Contents> downwards() {
@@ -137,11 +145,16 @@ final class Contents {
 
   /** The entries after this one, in order. */
   Iterator<Change> entriesAfter(byte[] entry) {
+    return Changes.filter(changesAfter(entry), Change::present);
+  }
+
+  /** The same, with the removals that have to be passed over. */
+  Iterator<Change> changesAfter(byte[] entry) {
     List<Iterator<Change>> layers =
         downwards()
             .filter(at -> !at.unfinishedCopy)
             .map(at -> at.layer.changesFrom(entry))
             .toList();
-    return Changes.filter(Changes.after(entry, Changes.merge(layers)), Change::present);
+    return Changes.after(entry, Changes.merge(layers));
   }
 }

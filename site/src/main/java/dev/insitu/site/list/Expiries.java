@@ -4,71 +4,136 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.clock.Time;
-import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.proto.ListExpiries;
 import dev.insitu.protocol.proto.ListPiece;
-import dev.insitu.site.store.PagedLog;
-import java.util.Arrays;
+import dev.insitu.site.archive.SortedStore.Write;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * When the entries of one list expire. The coordinators remove them, so a site needs these only
  * while it hears nothing of that, and to give them back to coordinators that have lost their log.
- *
- * <p>Like the entries, those of the list's last copy lie on the pages, and later ones in the heap.
  */
 final class Expiries {
-  /** With more, a site leaves all removals to the coordinators, as those would fill its heap. */
+  /**
+   * With more, a site leaves all removals to the coordinators, since a page of the list would have
+   * to pass over all that are left out.
+   */
   private static final int MOST_TO_LAPSE = 100_000;
 
-  /** A part is read at most once in this time for its entries that fall due. */
+  /** The next instant at which entries expire is sought so far ahead. */
   private static final long AHEAD_MS = 60_000;
 
   private static final long LASTING = Long.MAX_VALUE;
 
-  /** Those of one piece of a copy. */
-  private static final class Part {
-    final long position;
-    final int bytes;
-
-    /** Its earliest one that is not among those that are soon due. */
-    long nextMs;
-
-    Part(long position, int bytes, long nextMs) {
-      this.position = position;
-      this.bytes = bytes;
-      this.nextMs = nextMs;
-    }
-  }
-
-  /** A copy, and what has changed since it began. */
-  private static final class Generation {
-    /** By their last entries. */
-    final NavigableMap<byte[], Part> parts = new TreeMap<>(Arrays::compareUnsigned);
-
-    final Map<String, Long> edited = new HashMap<>();
-    final Map<String, Long> soonDue = new HashMap<>();
+  /**
+   * Those of a copy, and what has changed since it began. The table has each entry's expiry, and
+   * whether that was edited. Beside it lies a count for each instant that is still to come.
+   */
+  private final class Generation {
+    final EntryTable table = new EntryTable(space);
 
     /** How many expire, at most. One that is both copied and edited counts twice. */
     long expiring;
 
-    void put(String entry, long atMs) {
-      Long old = edited.put(entry, atMs);
-      expiring += (atMs == LASTING ? 0 : 1) - (old == null || old == LASTING ? 0 : 1);
+    // So many entries expire by passedMs, and none of those after lastDueMs. No other expires
+    // before nextDueMs.
+    long due;
+    long passedMs = Time.MIN_TIME;
+    long lastDueMs = Time.MIN_TIME;
+    long nextDueMs = Time.MAX_TIME;
+
+    /** It is null unless it has been asked for since the entries that are due have changed. */
+    @Nullable Lapse lapse;
+
+    /** An edit prevails over a piece of the copy, which may have been made before it. */
+    void put(Map<String, Long> expiries, boolean areEdits) {
+      List<Change> rows = new ArrayList<>();
+      Map<Long, Long> counts = new HashMap<>();
+      expiries.forEach(
+          (text, atMs) -> {
+            byte[] entry = text.getBytes(UTF_8);
+            Change old = find(entry);
+            long oldMs = old == null ? LASTING : timeOf(old);
+            expiring += atMs == LASTING ? 0 : 1;
+            expiring -= areEdits && old != null && old.present() && oldMs != LASTING ? 1 : 0;
+            if (areEdits ? atMs != LASTING || old != null || this == copying : old == null) {
+              rows.add(new Change(entry, areEdits, bytesOf(atMs)));
+              count(oldMs, -1, counts);
+              count(atMs, 1, counts);
+            }
+          });
+      table.write(rows);
+      store(counts);
+    }
+
+    @Nullable Change find(byte[] entry) {
+      return table.find(entry, entry.length, EntryHash.of(entry, entry.length), table.writes());
+    }
+
+    private void count(long atMs, long added, Map<Long, Long> counts) {
+      if (atMs <= passedMs) {
+        due += added;
+        lastDueMs = due == 0 ? Time.MIN_TIME : Math.max(lastDueMs, atMs);
+        lapse = null;
+      } else if (atMs != LASTING) {
+        counts.merge(atMs, added, Long::sum);
+        nextDueMs = Math.min(nextDueMs, atMs);
+      }
+    }
+
+    private void store(Map<Long, Long> counts) {
+      List<Write> rows = new ArrayList<>();
+      counts.forEach(
+          (atMs, added) -> {
+            byte[] key = table.ownersKey(atMs);
+            byte[] old = space.store.get(key);
+            long count = added + (old == null ? 0 : ByteBuffer.wrap(old).getLong());
+            rows.add(count == 0 ? Write.delete(key) : Write.put(key, bytesOf(count)));
+          });
+      if (!rows.isEmpty()) {
+        space.store.write(rows);
+      }
+    }
+
+    @Nullable Lapse lapseBy(long timeMs) {
+      if (timeMs >= nextDueMs) {
+        byte[] from = table.ownersKey(nextDueMs);
+        nextDueMs = timeMs + AHEAD_MS;
+        space.store.scan(
+            from,
+            table.ownersKey(nextDueMs),
+            (key, count) -> {
+              long atMs = EntryTable.numberInOwnersKey(key);
+              if (atMs <= timeMs) {
+                due += ByteBuffer.wrap(count).getLong();
+                lastDueMs = atMs;
+                lapse = null;
+              } else {
+                nextDueMs = atMs;
+              }
+              return atMs <= timeMs;
+            });
+      }
+      passedMs = Math.max(passedMs, timeMs);
+      if (lapse == null && due > 0) {
+        lapse = new Lapse(new Edits(table), lastDueMs);
+      }
+      return lapse;
     }
   }
 
-  private final PagedLog pages;
-  private Generation current = new Generation();
+  private final ListSpace space;
+  private Generation current;
   private @Nullable Generation copying;
 
   /** Those that were set before feature level 12 were not sent with their entries. */
@@ -77,68 +142,36 @@ final class Expiries {
   /** Unless it was sent all, it has those of the entries up to this one. */
   private String knownThrough = "";
 
-  /** The last answer of {@link #expiredBy}, and the instant before which it holds. */
-  private Map<String, Long> expired = Map.of();
+  Expiries(ListSpace space) {
+    this.space = space;
+    current = new Generation();
+  }
 
-  private long sameUntilMs = Time.MIN_TIME;
+  static long timeOf(Change row) {
+    return ByteBuffer.wrap(row.values()).getLong();
+  }
 
-  Expiries(PagedLog pages) {
-    this.pages = pages;
+  private static byte[] bytesOf(long number) {
+    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
   }
 
   /**
-   * Those that are due by an instant, which must not go back. The answer is the same object while
-   * nothing changes. It is empty unless all are known, since members may then know different ones.
+   * Removes those that are due by an instant, which must not go back. The answer is the same while
+   * nothing changes. It is null if none is due, and unless all are known, since members may then
+   * know different ones.
    */
-  Map<String, Long> expiredBy(long timeMs) {
-    if (!wasSentAll || current.expiring > MOST_TO_LAPSE) {
-      return Map.of();
-    }
-    if (timeMs >= sameUntilMs) {
-      expired = new HashMap<>();
-      sameUntilMs = Time.MAX_TIME;
-      for (Part part : current.parts.values()) {
-        if (part.nextMs <= timeMs) {
-          takeUp(part, timeMs + AHEAD_MS);
-        }
-        sameUntilMs = Math.min(sameUntilMs, part.nextMs);
-      }
-      current.soonDue.keySet().removeIf(current.edited::containsKey);
-      for (Map<String, Long> some : List.of(current.soonDue, current.edited)) {
-        some.forEach(
-            (entry, atMs) -> {
-              if (atMs <= timeMs) {
-                expired.put(entry, atMs);
-              } else {
-                sameUntilMs = Math.min(sameUntilMs, atMs);
-              }
-            });
-      }
-    }
-    return expired;
-  }
-
-  private void takeUp(Part part, long untilMs) {
-    part.nextMs = LASTING;
-    read(part)
-        .forEach(
-            (entry, atMs) -> {
-              if (atMs <= untilMs) {
-                current.soonDue.put(entry, atMs);
-              } else {
-                part.nextMs = Math.min(part.nextMs, atMs);
-              }
-            });
-  }
-
-  private Map<String, Long> read(Part part) {
-    return Protos.parse(ListExpiries.parser(), pages.read(part.position, part.bytes))
-        .getExpiriesMap();
+  @Nullable Lapse lapseBy(long timeMs) {
+    return wasSentAll && current.expiring <= MOST_TO_LAPSE ? current.lapseBy(timeMs) : null;
   }
 
   /** Whether every other entry is known to be lasting. */
   boolean areAll() {
     return wasSentAll;
+  }
+
+  /** Whether none is known. */
+  boolean isEmpty() {
+    return current.expiring == 0;
   }
 
   /** The entry after which it may lack some. */
@@ -150,45 +183,23 @@ final class Expiries {
     wasSentAll |= sentAll;
   }
 
-  /** How many have changed since the last copy. */
-  int edits() {
-    return current.edited.size();
-  }
-
-  int inHeap() {
-    return generations().mapToInt(it -> it.edited.size() + it.soonDue.size()).sum();
-  }
-
-  /** It needs nothing of the pages before this. */
-  long firstPosition() {
-    return generations()
-        .flatMap(it -> it.parts.values().stream().limit(1))
-        .mapToLong(part -> part.position)
-        .reduce(Long.MAX_VALUE, Math::min);
-  }
-
-  private Stream<Generation> generations() {
-    return Stream.concat(Stream.of(current), Stream.ofNullable(copying));
+  void addTablesTo(Set<EntryTable> tables) {
+    tables.add(current.table);
+    if (copying != null) {
+      tables.add(copying.table);
+    }
   }
 
   /** Those of some encoded entries. */
   Map<String, Long> of(ByteString changes) {
     Map<String, Long> found = new TreeMap<>();
-    if (current.parts.isEmpty() && current.edited.isEmpty()) {
+    if (isEmpty()) {
       return found;
     }
-    Part open = null;
-    Map<String, Long> copied = Map.of();
     for (Change change : ChangeReader.all(changes.toByteArray())) {
-      Map.Entry<byte[], Part> holder = current.parts.ceilingEntry(change.entry());
-      if (holder != null && !holder.getValue().equals(open)) {
-        open = holder.getValue();
-        copied = read(open);
-      }
-      String entry = change.text();
-      long atMs = current.edited.getOrDefault(entry, copied.getOrDefault(entry, LASTING));
-      if (atMs != LASTING) {
-        found.put(entry, atMs);
+      Change row = current.find(change.entry());
+      if (row != null && timeOf(row) != LASTING) {
+        found.put(change.text(), timeOf(row));
       }
     }
     return found;
@@ -199,18 +210,19 @@ final class Expiries {
     copying = null;
     wasSentAll = false;
     knownThrough = "";
-    sameUntilMs = Time.MIN_TIME;
   }
 
   void edit(List<Change> edits, Map<String, Long> expiries) {
-    edits.forEach(edit -> put(edit.text(), LASTING));
-    expiries.forEach(this::put);
+    Map<String, Long> all = new HashMap<>();
+    edits.forEach(edit -> all.put(edit.text(), LASTING));
+    all.putAll(expiries);
+    put(all);
   }
 
   /** Takes some that it may lack, if they are the next. */
   void add(ListExpiries more) {
     if (lackingAfter().equals(Optional.of(more.getAfter()))) {
-      more.getExpiriesMap().forEach(this::put);
+      put(more.getExpiriesMap());
       knownThrough = more.getThrough();
       wasSentAll = more.getLast();
     }
@@ -228,33 +240,17 @@ final class Expiries {
     if (next == null) {
       return;
     }
-    if (!expiries.isEmpty()) {
-      byte[] bytes = ListExpiries.newBuilder().putAllExpiries(expiries).build().toByteArray();
-      next.parts.put(
-          expiries.keySet().stream()
-              .map(it -> it.getBytes(UTF_8))
-              .max(Arrays::compareUnsigned)
-              .orElseThrow(),
-          new Part(
-              pages.append(bytes),
-              bytes.length,
-              expiries.values().stream().reduce(LASTING, Math::min)));
-      next.expiring += expiries.size();
-    }
+    next.put(expiries, false);
     if (isLast) {
       current = next;
       copying = null;
-      sameUntilMs = Time.MIN_TIME;
     }
   }
 
-  private void put(String entry, long atMs) {
-    if (atMs != LASTING || !current.parts.isEmpty() || current.edited.containsKey(entry)) {
-      current.put(entry, atMs);
-    }
+  private void put(Map<String, Long> expiries) {
+    current.put(expiries, true);
     if (copying != null) {
-      copying.put(entry, atMs);
+      copying.put(expiries, true);
     }
-    sameUntilMs = expired.containsKey(entry) ? Time.MIN_TIME : Math.min(sameUntilMs, atMs);
   }
 }

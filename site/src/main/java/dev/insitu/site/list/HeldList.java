@@ -12,11 +12,10 @@ import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
-import dev.insitu.site.store.PagedLog;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,26 +32,26 @@ final class HeldList {
    * A version, and the first event that is tested against it.
    *
    * @param fromSeq that event's number inside the site
+   * @param lapse what it leaves out. The next version is still made from the whole one, as it may
+   *     renew those entries.
    */
   record Use(
-      ListVersion version, Contents contents, long fromSeq, long fromPublicSeq, Lapse lapse) {
+      ListVersion version,
+      Contents contents,
+      long fromSeq,
+      long fromPublicSeq,
+      @Nullable Lapse lapse) {
     Use(ListVersion version, Contents contents, long fromSeq, long fromPublicSeq) {
-      this(version, contents, fromSeq, fromPublicSeq, Lapse.NONE);
+      this(version, contents, fromSeq, fromPublicSeq, null);
     }
 
     Contents tested() {
-      return contents.under(lapse.removals());
+      return lapse == null ? contents : contents.under(lapse);
     }
-  }
 
-  /**
-   * The entries of a version that have expired without word from the coordinators. The next version
-   * is still made from the whole one, as it may renew them.
-   *
-   * @param byMs the last of their expiries
-   */
-  record Lapse(Edits removals, long byMs) {
-    static final Lapse NONE = new Lapse(new Edits(), Time.MIN_TIME);
+    long expiredByMs() {
+      return lapse == null ? Time.MIN_TIME : lapse.byMs();
+    }
   }
 
   /** An update's place in the log, and when it was proposed. */
@@ -73,23 +72,20 @@ final class HeldList {
 
   final String name;
   final Expiries expiries;
-  private final PagedLog pages;
+  private final ListSpace space;
 
   /** The oldest first. */
   private final List<Use> uses = new ArrayList<>();
-
-  /** What the latest use leaves out, and when each entry has expired. */
-  private Map<String, Long> lapsed = Map.of();
 
   private @Nullable Anchor anchor;
   private @Nullable Transfer transfer;
   private @Nullable Copy copy;
   private long receivedMs = Time.MIN_TIME;
 
-  HeldList(String name, PagedLog pages) {
+  HeldList(String name, ListSpace space) {
     this.name = name;
-    this.pages = pages;
-    expiries = new Expiries(pages);
+    this.space = space;
+    expiries = new Expiries(space);
   }
 
   boolean isFilled() {
@@ -162,25 +158,12 @@ final class HeldList {
   }
 
   /** The events from these numbers on are tested without the entries that were due by then. */
-  @SuppressWarnings("ReferenceEquality") // It spares comparing them at each move.
   void lapse(long timeMs, long nextSeq, long nextPublicSeq) {
-    Map<String, Long> before = lapsed;
-    lapsed = isFilled() ? expiries.expiredBy(timeMs) : before;
-    if (lapsed == before || lapsed.equals(before)) {
-      return;
-    }
     Use latest = latest();
-    boolean grows = !before.isEmpty() && lapsed.keySet().containsAll(before.keySet());
-    List<Change> removals =
-        lapsed.keySet().stream()
-            .filter(entry -> !(grows && before.containsKey(entry)))
-            .map(entry -> Change.of(entry, false))
-            .toList();
-    Lapse lapse =
-        new Lapse(
-            (grows ? latest.lapse().removals() : new Edits()).with(removals),
-            lapsed.values().stream().reduce(Time.MIN_TIME, Math::max));
-    uses.add(new Use(latest.version(), latest.contents(), nextSeq, nextPublicSeq, lapse));
+    Lapse lapse = isFilled() ? expiries.lapseBy(timeMs) : null;
+    if (!Objects.equals(lapse, latest.lapse())) {
+      uses.add(new Use(latest.version(), latest.contents(), nextSeq, nextPublicSeq, lapse));
+    }
   }
 
   /**
@@ -202,7 +185,7 @@ final class HeldList {
         && (transfer == null || transfer.runId() != header.getId())
         && (!header.getDifference()
             || (isFilled() && piece.getAfter().equals(latest().version())))) {
-      SortedRun run = new SortedRun(pages, header);
+      SortedRun run = new SortedRun(space, header);
       transfer =
           header.getDifference()
               ? new Transfer(run, latest().contents().with(run), header.getFloor(), null)
@@ -232,7 +215,7 @@ final class HeldList {
     }
     expiries.edit(changes, edits.getExpiriesMap());
     expiries.noteSentAll(edits.getAllExpiries());
-    Contents contents = before.contents().with(changes);
+    Contents contents = before.contents().with(changes, space);
     receivedMs = place.atMs();
     transfer =
         edits.getComplete()
@@ -240,7 +223,6 @@ final class HeldList {
             : new Transfer(before.run(), contents, edits.getTo(), before.anchor());
     if (edits.getComplete()) {
       anchor = before.anchor() == null ? anchor : before.anchor();
-      lapsed = Map.of();
       uses.add(
           isFilled()
               ? new Use(edits.getTo(), contents, nextSeq, nextPublicSeq)
@@ -260,7 +242,7 @@ final class HeldList {
     boolean begins = piece.getNumber() == 0 && piece.getAfter().equals(latest.version());
     transfer = begins ? null : transfer;
     if (begins && isFilled()) {
-      SortedRun run = new SortedRun(pages, piece.getRun());
+      SortedRun run = new SortedRun(space, piece.getRun());
       expiries.beginCopy(piece);
       copy = new Copy(run, latest.contents().withCopy(run), place);
       uses.set(
@@ -290,7 +272,6 @@ final class HeldList {
     Use latest = latest();
     if (isFilled()) {
       uses.clear();
-      lapsed = Map.of();
       long seq =
           latest.version().equals(logged.getVersion())
               ? logged.getSeq()
@@ -308,17 +289,29 @@ final class HeldList {
     uses.subList(0, expired).clear();
   }
 
-  /** Adds the runs of all versions. Most of those differ from the last only in their edits. */
-  void addRunsTo(Set<SortedRun> runs) {
-    Contents last = null;
+  /** Adds what it reads from. Most versions differ from the last only in their edits. */
+  void addSourcesTo(Set<SortedRun> runs, Set<EntryTable> tables) {
+    List<Layer> layers = new ArrayList<>();
+    Contents last = Contents.EMPTY;
     for (Use use : uses) {
-      if (last == null || !use.contents().hasRunsOf(last)) {
+      if (!use.contents().liesWith(last)) {
         last = use.contents();
-        last.addRunsTo(runs);
+        layers.addAll(last.layers());
+      }
+      if (use.lapse() != null) {
+        tables.add(use.lapse().expiries().table());
       }
     }
     if (transfer != null) {
-      transfer.contents().addRunsTo(runs);
+      layers.addAll(transfer.contents().layers());
     }
+    for (Layer layer : layers) {
+      if (layer instanceof SortedRun run) {
+        runs.add(run);
+      } else if (layer instanceof Edits edits) {
+        tables.add(edits.table());
+      }
+    }
+    expiries.addTablesTo(tables);
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.site.list;
 
+import com.google.protobuf.ByteString;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
@@ -31,19 +32,13 @@ public final class ListKeeper {
 
   private static final long SMALL_COPY_EVERY_MS = 600_000;
 
-  /**
-   * With more layers or edits than this, lookups slow down and the heap grows, so a copy is due at
-   * once.
-   */
+  /** With more layers or edits than this, lookups slow down, so a copy is due at once. */
   private static final int MOST_LAYERS = 8;
 
   private static final int MOST_EDITS = 20_000;
 
-  /**
-   * What a copy replaces is kept as long as its events. So one of a long list waits until the edits
-   * take more memory than it will.
-   */
-  private static final int ENTRIES_AN_EDIT = 50;
+  /** A long list is copied once its edits are this share of it, so that copies add up to little. */
+  private static final int ENTRIES_AN_EDIT = 2;
 
   /**
    * A copy drops the transfer that is under way, so it waits until that has stood still for so
@@ -55,12 +50,16 @@ public final class ListKeeper {
   private static final int COPY_PIECE_BYTES = 32 << 10;
   private static final long COPY_PIECE_EVERY_MS = 20;
 
+  // A piece also ends after so many changes, removals included. Those with expiries cost more.
+  private static final int COPY_PIECE_CHANGES = 8 << 10;
+  private static final int COPY_PIECE_EXPIRIES = 1 << 9;
+
   private static final long CHECK_EVERY_MS = 5_000;
 
   /** After a cut, many subscriptions arrive at once. */
   private static final long ANNOUNCE_EVERY_MS = 250;
 
-  private record Copy(HeldList list, ListVersion version, ListRun run, Iterator<Change> entries) {}
+  private record Copy(HeldList list, ListVersion version, ListRun run, Iterator<Change> changes) {}
 
   private final SiteLists lists;
   private final Function<ListUpdate, CompletableFuture<?>> log;
@@ -183,17 +182,29 @@ public final class ListKeeper {
     return nowMs - anchor.atMs()
             >= (list.isFilled() && bytes < SMALL_BYTES ? SMALL_COPY_EVERY_MS : keptMs / 2)
         || layers.size() > MOST_LAYERS
-        || Math.max(edits, list.expiries.edits())
-            > Math.max(MOST_EDITS, list.latest().contents().mostEntries() / ENTRIES_AN_EDIT);
+        || edits > Math.max(MOST_EDITS, list.latest().contents().mostEntries() / ENTRIES_AN_EDIT);
   }
 
   private void beginCopy(HeldList list, long nowMs) {
     HeldList.Use latest = list.latest();
     ListRun run =
         ListRun.newBuilder().setId(nowMs).setChanges(latest.contents().mostEntries()).build();
-    copy = new Copy(list, latest.version(), run, latest.contents().entriesAfter(new byte[0]));
+    copy = new Copy(list, latest.version(), run, latest.contents().changesAfter(new byte[0]));
     nextPiece = 0;
     writePiece(copy, nowMs);
+  }
+
+  private static ByteString nextEntries(Copy copy) {
+    ChangeWriter entries = new ChangeWriter();
+    for (int left = copy.list().expiries.isEmpty() ? COPY_PIECE_CHANGES : COPY_PIECE_EXPIRIES;
+        left > 0 && entries.size() < COPY_PIECE_BYTES && copy.changes().hasNext();
+        left--) {
+      Change change = copy.changes().next();
+      if (change.present()) {
+        entries.add(change);
+      }
+    }
+    return entries.toBytes();
   }
 
   private void writePiece(Copy copy, long nowMs) {
@@ -203,8 +214,8 @@ public final class ListKeeper {
             .setRun(copy.run())
             .setAfter(copy.version())
             .setNumber(nextPiece++)
-            .setChanges(ChangeWriter.piece(copy.entries(), COPY_PIECE_BYTES))
-            .setLast(!copy.entries().hasNext());
+            .setChanges(nextEntries(copy))
+            .setLast(!copy.changes().hasNext());
     piece
         .putAllExpiries(copy.list().expiries.of(piece.getChanges()))
         .setAllExpiries(copy.list().expiries.areAll())

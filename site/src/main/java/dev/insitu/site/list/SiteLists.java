@@ -20,6 +20,7 @@ import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.site.archive.SortedStore;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SharedPagedLog;
 import java.util.ArrayList;
@@ -38,14 +39,16 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** The lists in a site's log. Every member follows them, even before its first checkpoint. */
 public final class SiteLists {
   private static final int PAGE_BYTES = 2 * ChangeWriter.PIECE_BYTES;
 
   private static final int MOST_TRIES = 3;
+
+  // What the heap holds for each version in use, and for each update of a replay that must wait.
+  private static final int USE_BYTES = 160;
+  private static final int EARLY_BYTES = 40;
 
   /** The coordinators have so long to remove an entry that has expired. */
   private static final long EXPIRY_GRACE_MS = 5_000;
@@ -68,7 +71,7 @@ public final class SiteLists {
   /** An update that was replayed before the first checkpoint, and lies on the pages meanwhile. */
   private record Early(long index, long position, int bytes) {}
 
-  private final PagedLog pages;
+  private final ListSpace space;
   private final Map<String, HeldList> lists = new TreeMap<>();
 
   /** The latest use of each list, for other threads. */
@@ -80,10 +83,15 @@ public final class SiteLists {
   private boolean begun;
   private long firstIndex = Long.MAX_VALUE;
   private long lastIndex;
-  private long heldBytes;
+  private long runBytes;
 
-  public SiteLists(PagedLog pages) {
-    this.pages = pages;
+  /** The store is for the lists alone, and need not outlive them. */
+  public SiteLists(PagedLog pages, SortedStore store) {
+    this(new ListSpace(pages, store));
+  }
+
+  private SiteLists(ListSpace space) {
+    this.space = space;
   }
 
   // Reading.
@@ -184,7 +192,7 @@ public final class SiteLists {
     return list == null
         ? List.of()
         : list.uses().stream()
-            .map(use -> new Version(use.version(), use.fromPublicSeq(), use.lapse().byMs()))
+            .map(use -> new Version(use.version(), use.fromPublicSeq(), use.expiredByMs()))
             .toList();
   }
 
@@ -208,7 +216,7 @@ public final class SiteLists {
 
   /**
    * The entry of the latest version that is the text, or with {@code prefix} the longest that
-   * begins it. Any thread may ask, if the pages are a {@link SharedPagedLog}.
+   * begins it. Any thread may ask, if it may read the pages and the store.
    */
   public Found find(String name, String text, boolean prefix) {
     for (int tries = 1; ; tries++) {
@@ -267,12 +275,17 @@ public final class SiteLists {
   }
 
   HeldList named(String name) {
-    return lists.containsKey(name) ? lists.get(name) : new HeldList(name, pages);
+    return lists.containsKey(name) ? lists.get(name) : new HeldList(name, space);
   }
 
   /** About how much of the heap they take. */
   public long heldBytes() {
-    return heldBytes + pages.heldBytes() + recent.heldBytes();
+    long uses = lists.values().stream().mapToLong(list -> list.uses().size()).sum();
+    return runBytes
+        + uses * USE_BYTES
+        + (long) early.size() * EARLY_BYTES
+        + space.heldBytes()
+        + recent.heldBytes();
   }
 
   // The log.
@@ -287,14 +300,14 @@ public final class SiteLists {
   public void apply(long index, ListUpdate update, long nextSeq, long nextPublicSeq) {
     if (!begun) {
       byte[] bytes = update.toByteArray();
-      early.add(new Early(index, pages.append(bytes), bytes.length));
+      early.add(new Early(index, space.pages.append(bytes), bytes.length));
       return;
     }
     list(update.getList()).apply(index, update, nextSeq, nextPublicSeq);
     show(list(update.getList()));
     ListPiece piece = update.hasCopy() ? update.getCopy() : update.getPiece();
     if ((update.hasCopy() || update.hasPiece()) && (piece.getNumber() == 0 || piece.getLast())) {
-      recount();
+      sweep();
     }
   }
 
@@ -310,7 +323,7 @@ public final class SiteLists {
   }
 
   private HeldList list(String name) {
-    return lists.computeIfAbsent(name, unused -> new HeldList(name, pages));
+    return lists.computeIfAbsent(name, unused -> new HeldList(name, space));
   }
 
   /** For the next checkpoint. It is the default if the site has nothing to do with lists. */
@@ -357,7 +370,7 @@ public final class SiteLists {
             .collect(Collectors.toMap(ListAnchor::getList, anchor -> anchor));
     for (Early one : early) {
       ListUpdate update =
-          Protos.parse(ListUpdate.parser(), pages.read(one.position(), one.bytes()));
+          Protos.parse(ListUpdate.parser(), space.pages.read(one.position(), one.bytes()));
       ListAnchor anchor = byName.get(update.getList());
       if (anchor != null && one.index() == anchor.getIndex()) {
         list(update.getList()).beginAt(update, anchor);
@@ -378,43 +391,31 @@ public final class SiteLists {
                     byName.getOrDefault(list.name, ListAnchor.getDefaultInstance()),
                     nextPublicSeq));
     lists.values().forEach(this::show);
-    recount();
+    sweep();
     return true;
   }
 
   /** Drops the versions of the events before this number. */
   public void expireBefore(long seq) {
     lists.values().forEach(list -> list.expireBefore(seq));
-    pages.discardBefore(
-        LongStream.concat(
-                runs().mapToLong(run -> run.firstPosition),
-                lists.values().stream().mapToLong(list -> list.expiries.firstPosition()))
-            .reduce(pages.end(), Math::min));
-    recount();
+    sweep();
   }
 
-  /** No lists, on the same pages. */
+  /** No lists, in the same space. */
   public SiteLists cleared() {
     shown.clear();
-    pages.discardBefore(pages.end());
-    return new SiteLists(pages);
+    space.keepOnly(Set.of(), space.pages.end());
+    return new SiteLists(space);
   }
 
-  private Stream<SortedRun> runs() {
+  /** Frees what no version reads from, and counts the rest. */
+  private void sweep() {
     Set<SortedRun> runs = new HashSet<>();
-    lists.values().forEach(list -> list.addRunsTo(runs));
-    return runs.stream();
-  }
-
-  private void recount() {
-    long edits =
-        lists.values().stream()
-            .flatMap(list -> list.latest().contents().layers().stream())
-            .filter(Edits.class::isInstance)
-            .mapToLong(Layer::size)
-            .sum();
-    long expiries = lists.values().stream().mapToLong(list -> list.expiries.inHeap()).sum();
-    heldBytes =
-        runs().mapToLong(SortedRun::heldBytes).sum() + (edits + expiries) * Edits.BYTES_EACH;
+    Set<EntryTable> tables = new HashSet<>();
+    lists.values().forEach(list -> list.addSourcesTo(runs, tables));
+    space.keepOnly(
+        tables,
+        runs.stream().mapToLong(run -> run.firstPosition).reduce(space.pages.end(), Math::min));
+    runBytes = runs.stream().mapToLong(SortedRun::heldBytes).sum();
   }
 }

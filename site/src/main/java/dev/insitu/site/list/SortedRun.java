@@ -7,8 +7,6 @@ import dev.insitu.protocol.proto.ListPiece;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.site.store.PagedLog;
-import java.nio.ByteOrder;
-import java.nio.LongBuffer;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
@@ -21,14 +19,10 @@ import org.jspecify.annotations.Nullable;
  * block.
  */
 final class SortedRun implements Layer {
-  /** With five bits in one word, about one absent entry in a hundred passes. */
-  private static final int FILTER_BITS = 12;
-
-  /** A member holds several runs of a long list, so their filters lie outside its heap. */
-  private static final int MOST_HEAP_WORDS = 1 << 17;
-
   /** A shorter run is mostly in the processor's caches anyway. */
   private static final int LEAST_LONG_SIZE = 100_000;
+
+  private static final int OWN_BYTES = 600;
 
   private static final AtomicInteger SERIALS = new AtomicInteger();
 
@@ -36,10 +30,10 @@ final class SortedRun implements Layer {
   private final int serial = SERIALS.incrementAndGet();
 
   private final PagedLog pages;
-  private final LongBuffer filter;
+  private final EntryFilter filter;
   private final BitSet lengths = new BitSet();
 
-  private final BlockIndex blocks = new BlockIndex();
+  private final BlockIndex blocks;
 
   final long id;
   final ListVersion floor;
@@ -52,16 +46,13 @@ final class SortedRun implements Layer {
   private long bytes;
   private boolean complete;
 
-  SortedRun(PagedLog pages, ListRun run) {
-    this.pages = pages;
+  SortedRun(ListSpace space, ListRun run) {
+    this.pages = space.pages;
     this.id = run.getId();
     this.floor = run.getFloor();
     this.firstPosition = pages.end();
-    int words = Math.toIntExact(1 + run.getChanges() * FILTER_BITS / Long.SIZE);
-    this.filter =
-        words <= MOST_HEAP_WORDS
-            ? LongBuffer.allocate(words)
-            : pages.allocate(words * Long.BYTES).order(ByteOrder.nativeOrder()).asLongBuffer();
+    this.filter = new EntryFilter(space, run.getChanges());
+    this.blocks = new BlockIndex(space);
   }
 
   int pieces() {
@@ -82,7 +73,7 @@ final class SortedRun implements Layer {
   }
 
   long heldBytes() {
-    return (filter.isDirect() ? 0 : (long) Long.BYTES * filter.capacity()) + blocks.heldBytes();
+    return OWN_BYTES + filter.heldBytes() + blocks.heldBytes();
   }
 
   /** Takes the piece if it is this run's next, and tells whether it was. */
@@ -99,8 +90,7 @@ final class SortedRun implements Layer {
       do {
         reader.advance();
         first = first != null ? first : Arrays.copyOf(reader.buffer(), reader.length());
-        long hash = EntryHash.of(reader.buffer(), reader.length());
-        filter.put(wordOf(hash), filter.get(wordOf(hash)) | bitsOf(hash));
+        filter.add(EntryHash.of(reader.buffer(), reader.length()));
         lengths.set(reader.length());
         size++;
       } while (!reader.endsBlock(++read));
@@ -117,7 +107,7 @@ final class SortedRun implements Layer {
 
   @Override
   public @Nullable Change find(byte[] text, int length, long hash) {
-    if (!lengths.get(length) || (~filter.get(wordOf(hash)) & bitsOf(hash)) != 0) {
+    if (!lengths.get(length) || !filter.mayHave(hash)) {
       return null;
     }
     return ChangeReader.find(block(blocks.blockOf(text, length)), text, length);
@@ -139,18 +129,6 @@ final class SortedRun implements Layer {
   public Iterator<Change> changesFrom(byte[] entry) {
     int[] next = {blocks.blockOf(entry, entry.length)};
     return Changes.ofPieces(() -> next[0] < blocks.size() ? block(next[0]++) : null);
-  }
-
-  private int wordOf(long hash) {
-    return (int) ((hash >>> Integer.SIZE) * filter.capacity() >>> Integer.SIZE);
-  }
-
-  private static long bitsOf(long hash) {
-    return 1L << hash
-        | 1L << (hash >>> 6)
-        | 1L << (hash >>> 12)
-        | 1L << (hash >>> 18)
-        | 1L << (hash >>> 24);
   }
 
   private byte[] block(int block) {

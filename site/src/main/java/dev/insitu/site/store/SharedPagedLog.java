@@ -4,7 +4,7 @@ package dev.insitu.site.store;
 public final class SharedPagedLog extends PagedLog {
   /** The reader has come too late for these bytes. */
   public static final class Discarded extends RuntimeException {
-    private Discarded() {
+    public Discarded() {
       super("these bytes have been discarded", null, false, false);
     }
   }

@@ -45,7 +45,7 @@ class CandidatesTest {
   private static final List<Schema> STREAMS = SCRIPT.catalogStreams();
 
   private final SortedStore store = new HeapStore();
-  private final SiteLists lists = new SiteLists(new PagedLog(new HeapPages()));
+  private final SiteLists lists = new SiteLists(new PagedLog(new HeapPages()), new HeapStore());
   private final EventStore recent =
       new EventStore("s0", new PagedLog(new HeapPages()), 0, Time.MIN_TIME, Map.of());
 

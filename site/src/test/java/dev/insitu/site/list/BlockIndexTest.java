@@ -3,6 +3,9 @@ package dev.insitu.site.list;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.site.archive.HeapStore;
+import dev.insitu.site.store.HeapPages;
+import dev.insitu.site.store.PagedLog;
 import java.util.List;
 import java.util.Random;
 import java.util.TreeSet;
@@ -20,7 +23,8 @@ class BlockIndexTest {
       for (int left = random.nextInt(1 << random.nextInt(10)); left >= 0; left--) {
         firsts.add(start + text(random) + "a");
       }
-      BlockIndex index = new BlockIndex();
+      BlockIndex index =
+          new BlockIndex(new ListSpace(new PagedLog(new HeapPages()), new HeapStore()));
       firsts.forEach(first -> index.add(first.getBytes(UTF_8), 0, 0));
       index.finish();
 

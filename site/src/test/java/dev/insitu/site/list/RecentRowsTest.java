@@ -17,6 +17,7 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.TableSchema;
 import dev.insitu.rules.Value;
+import dev.insitu.site.archive.HeapStore;
 import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
 import java.util.Iterator;
@@ -56,7 +57,7 @@ class RecentRowsTest {
             CREATE STREAM s (k INT); CREATE TABLE t (k INT PRIMARY KEY, v INT);
             CREATE RULE r ON s WITHIN 1 HOUR HAVING SUM(LOOKUP(t.v, k)) > 1""");
     TableSchema table = script.tables().get(0);
-    SiteLists lists = new SiteLists(new PagedLog(new HeapPages()));
+    SiteLists lists = new SiteLists(new PagedLog(new HeapPages()), new HeapStore());
     lists.noteIndex(0);
     lists.beginAt(ListAnchors.getDefaultInstance(), 0, 0);
     lists.setFilled(List.of("t"));

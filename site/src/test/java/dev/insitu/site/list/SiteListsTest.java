@@ -20,6 +20,7 @@ import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
+import dev.insitu.site.archive.HeapStore;
 import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
 import java.util.ArrayDeque;
@@ -55,7 +56,8 @@ class SiteListsTest {
    * agree.
    */
   private static final class Member {
-    final SiteLists lists = new SiteLists(new PagedLog(new HeapPages()));
+    final HeapStore store = new HeapStore();
+    final SiteLists lists = new SiteLists(new PagedLog(new HeapPages()), store);
     final List<ListUpdate> log = new ArrayList<>();
 
     Member() {
@@ -145,6 +147,65 @@ class SiteListsTest {
     member.apply(adding(2, Map.of("b", 900_000L)));
     member.lists.lapse(505_000, 20, 20);
     assertThat(member.lists.entries(LIST, "", 9)).containsExactly("b", "d");
+  }
+
+  /** Edits and copies come between the moves, and each event is asked about again at the end. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void eachEventIsTestedWithoutJustTheEntriesThatWereOverdue(long seed) {
+    Map<String, Long> expiries = new HashMap<>(Map.of("k0", 1_000L));
+    Member member = copiedAfter(expiries);
+    random = new SplittableRandom(seed);
+    ArrayDeque<ListUpdate> copy = new ArrayDeque<>();
+    Map<Integer, Set<String>> listed = new HashMap<>();
+    long nowMs = 0;
+    for (int version = 1; member.log.size() < 200; ) {
+      nowMs += random.nextInt(random.nextInt(20) == 0 ? 200_000 : 2_000);
+      if (copy.isEmpty() && random.nextInt(20) == 0) {
+        ListRun run = ListRun.newBuilder().setId(2 + ++runs).setChanges(300).build();
+        copy.addAll(
+            pieces(run, member.held(), sorted(expiries.keySet()), ListUpdate.Builder::setCopy));
+        member.apply(copy.remove());
+      } else if (!copy.isEmpty() && random.nextInt(3) == 0) {
+        member.apply(copy.remove());
+      } else {
+        Map<String, Long> edits = new HashMap<>();
+        for (int left = random.nextInt(9); left > 0; left--) {
+          edits.put("k" + random.nextInt(300), nowMs + 100 * random.nextInt(-100, 1_000));
+        }
+        expiries.putAll(edits);
+        member.apply(adding(++version, edits));
+      }
+      member.lists.lapse(nowMs, member.log.size(), member.log.size());
+      Map<String, Long> left = new HashMap<>(expiries);
+      long overdueMs = nowMs - 5_000;
+      left.values().removeIf(atMs -> atMs <= overdueMs);
+      listed.put(member.log.size(), left.keySet());
+      assertThat(Set.copyOf(member.lists.entries(LIST, "", 999))).isEqualTo(left.keySet());
+    }
+    listed.forEach(
+        (seq, entries) ->
+            assertThat(
+                    expiries.keySet().stream().filter(it -> passes(member.lists, EXACT, seq, it)))
+                .hasSize(entries.size())
+                .allMatch(entries::contains));
+  }
+
+  @Test
+  void theStoreKeepsNothingOfAbsentEntriesOrOfVersionsThatHaveGone() {
+    Member member = copiedAfter(Map.of("a", 1_000L));
+    member.lists.expireBefore(Long.MAX_VALUE);
+    int rows = member.store.size();
+    ListUpdate.Builder removal = adding(2, Map.of()).toBuilder();
+    removal
+        .getEditsBuilder()
+        .setChanges(ChangeWriter.piece(List.of(Change.of("b", false)).iterator(), 99));
+    member.apply(removal.build());
+    assertThat(member.held().getNumber()).isEqualTo(2);
+    assertThat(member.store.size()).isEqualTo(rows).isEqualTo(2);
+
+    member.lists.cleared();
+    assertThat(member.store.size()).isZero();
   }
 
   private Member copiedAfter(Map<String, Long> expiries) {
