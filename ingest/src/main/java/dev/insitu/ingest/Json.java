@@ -49,6 +49,15 @@ public final class Json {
     return bytes.toByteArray();
   }
 
+  /** For what is too long to be held at once. */
+  public static JsonGenerator generator(ByteArrayOutputStream bytes) {
+    try {
+      return FACTORY.createGenerator(bytes);
+    } catch (IOException impossibleInMemory) {
+      throw new UncheckedIOException(impossibleInMemory);
+    }
+  }
+
   public static byte[] of(Record value) {
     try {
       return Mapper.SNAKE_CASE.writeValueAsBytes(value);

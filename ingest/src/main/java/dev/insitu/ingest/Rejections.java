@@ -1,16 +1,20 @@
 package dev.insitu.ingest;
 
 import com.google.protobuf.ByteString;
+import com.google.protobuf.CodedInputStream;
+import com.google.protobuf.CodedOutputStream;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import java.util.zip.Deflater;
 import java.util.zip.DeflaterOutputStream;
 import java.util.zip.InflaterInputStream;
@@ -19,7 +23,7 @@ import java.util.zip.InflaterInputStream;
  * The bad rows of a batch, in the order of their lines. They pass through the site's log, so that a
  * retry gets the same answer. Their reasons are much alike, so they are held deflated.
  */
-public record Rejections(int count, ByteString packed) {
+public record Rejections(int count, ByteString packed) implements Iterable<Rejections.Row> {
   public static final Rejections NONE = new Rejections(0, ByteString.EMPTY);
 
   /** A reason may list all columns of a wide stream. */
@@ -43,21 +47,25 @@ public record Rejections(int count, ByteString packed) {
     if (more.isEmpty()) {
       return this;
     }
-    ByteWriter plain = new ByteWriter();
-    long line = 0;
-    for (Row row :
-        Stream.concat(rows().stream(), more.stream())
-            .sorted(Comparator.comparingLong(Row::line))
-            .toList()) {
-      plain.writeVarLong(row.line() - line);
-      plain.writeString(row.reason());
-      plain.writeBoolean(row.isConflict());
-      line = row.line();
-    }
+    Iterator<Row> own = iterator();
+    List<Row> others = more.stream().sorted(Comparator.comparingLong(Row::line)).toList();
     ByteString.Output bytes = ByteString.newOutput();
     Deflater quick = new Deflater(Deflater.BEST_SPEED);
     try (OutputStream out = new DeflaterOutputStream(bytes, quick, BUFFER_BYTES)) {
-      out.write(plain.toByteArray());
+      CodedOutputStream plain = CodedOutputStream.newInstance(out, BUFFER_BYTES);
+      long line = 0;
+      Row held = own.hasNext() ? own.next() : null;
+      for (int next = 0; held != null || next < others.size(); ) {
+        Row row = held;
+        if (row != null && (next == others.size() || row.line() <= others.get(next).line())) {
+          held = own.hasNext() ? own.next() : null;
+        } else {
+          row = others.get(next++);
+        }
+        write(plain, row, line);
+        line = row.line();
+      }
+      plain.flush();
     } catch (IOException impossible) {
       throw new UncheckedIOException(impossible);
     } finally {
@@ -66,24 +74,66 @@ public record Rejections(int count, ByteString packed) {
     return new Rejections(count + more.size(), bytes.toByteString());
   }
 
+  private static void write(CodedOutputStream out, Row row, long lastLine) throws IOException {
+    out.writeUInt64NoTag(row.line() - lastLine);
+    out.writeUInt32NoTag(row.reason().length());
+    for (int i = 0; i < row.reason().length(); i++) {
+      out.writeUInt32NoTag(row.reason().charAt(i));
+    }
+    out.writeBoolNoTag(row.isConflict());
+  }
+
   public boolean isEmpty() {
     return count == 0;
   }
 
   public List<Row> rows() {
-    if (isEmpty()) {
-      return List.of();
+    return stream().toList();
+  }
+
+  /** It inflates only as far as it is read. */
+  public Stream<Row> stream() {
+    return StreamSupport.stream(spliterator(), false);
+  }
+
+  @Override
+  public Iterator<Row> iterator() {
+    return isEmpty() ? Collections.emptyIterator() : new Reader(this);
+  }
+
+  private static final class Reader implements Iterator<Row> {
+    private final InputStream inflated;
+    private final CodedInputStream in;
+    private int left;
+    private long line;
+
+    Reader(Rejections rows) {
+      inflated = new InflaterInputStream(rows.packed.newInput());
+      in = CodedInputStream.newInstance(inflated, BUFFER_BYTES);
+      left = rows.count;
     }
-    try (InputStream inflated = new InflaterInputStream(packed.newInput())) {
-      ByteReader in = new ByteReader(inflated.readAllBytes());
-      List<Row> rows = new ArrayList<>();
-      for (long line = 0; in.hasMore(); ) {
-        line += in.readVarLong();
-        rows.add(new Row(line, in.readString(), in.readBoolean()));
+
+    @Override
+    public boolean hasNext() {
+      return left > 0;
+    }
+
+    @Override
+    public Row next() {
+      try {
+        line += in.readUInt64();
+        char[] reason = new char[in.readUInt32()];
+        for (int i = 0; i < reason.length; i++) {
+          reason[i] = (char) in.readUInt32();
+        }
+        Row row = new Row(line, new String(reason), in.readBool());
+        if (--left == 0) {
+          inflated.close();
+        }
+        return row;
+      } catch (IOException damaged) {
+        throw new UncheckedIOException(damaged);
       }
-      return rows;
-    } catch (IOException damaged) {
-      throw new UncheckedIOException(damaged);
     }
   }
 

@@ -28,6 +28,7 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import io.netty.handler.codec.http.LastHttpContent;
 import java.net.InetSocketAddress;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
@@ -164,6 +165,8 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
   private void reply(Reply reply) {
     if (reply instanceof Reply.Whole whole) {
       write(whole);
+    } else if (reply instanceof Reply.InParts parts) {
+      write(parts);
     } else if (reply instanceof Reply.Endless endless) {
       HttpResponse head = headOf(200, endless.mediaType());
       HttpUtil.setTransferEncodingChunked(head, takesChunks && !wantsOnlyHead);
@@ -192,6 +195,40 @@ final class HttpConnection extends SimpleChannelInboundHandler<HttpObject> {
       context.write(head);
       send(body, true, this::onAnswered);
     }
+  }
+
+  private void write(Reply.InParts reply) {
+    HttpResponse head = headOf(200, reply.mediaType());
+    reply.headers().forEach(head.headers()::set);
+    HttpUtil.setContentLength(head, reply.length());
+    HttpUtil.setKeepAlive(head, keepAlive);
+    context.write(head);
+    Channel channel = context.channel();
+    awaitClient();
+    abandon = NOTHING;
+    lastSentBytes = (int) Math.min(Integer.MAX_VALUE, reply.length());
+    BufferBudget.Lease lease = server.replies.open(client, reply.heldBytes(), () -> abort(channel));
+    if (lease.grow(reply.heldBytes())) {
+      sendParts(reply.parts().iterator(), lease);
+    }
+  }
+
+  private void sendParts(Iterator<byte[]> parts, BufferBudget.Lease lease) {
+    ByteBuf part = Unpooled.wrappedBuffer(parts.next());
+    int bytes = part.readableBytes();
+    context
+        .writeAndFlush(
+            parts.hasNext() ? new DefaultHttpContent(part) : new DefaultLastHttpContent(part))
+        .addListener(
+            sent -> {
+              if (sent.isSuccess() && parts.hasNext()) {
+                lease.onProgress(bytes);
+                Timers.schedule(context.executor(), () -> sendParts(parts, lease), 0, MILLISECONDS);
+              } else {
+                lease.release();
+                goOn(sent.isSuccess(), this::onAnswered);
+              }
+            });
   }
 
   /** The kernel nearly always takes it at once, which spares it a deadline and a turn. */

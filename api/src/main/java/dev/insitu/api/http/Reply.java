@@ -11,6 +11,20 @@ public sealed interface Reply {
       implements Reply {}
 
   /**
+   * A long answer with the status 200. Each part is made on the server's thread, once the last has
+   * left.
+   *
+   * @param heldBytes about what it holds meanwhile
+   */
+  record InParts(
+      String mediaType,
+      long length,
+      Iterable<byte[]> parts,
+      int heldBytes,
+      Map<String, String> headers)
+      implements Reply {}
+
+  /**
    * An answer without an end. The next chunk is asked for only once the last has left, so a reader
    * who stalls holds one chunk and nothing else.
    */

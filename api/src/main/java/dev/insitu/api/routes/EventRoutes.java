@@ -2,7 +2,6 @@ package dev.insitu.api.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.http.Reply;
 import dev.insitu.api.http.Request;
@@ -23,7 +22,6 @@ import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.SavedEvent;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.List;
@@ -46,6 +44,8 @@ final class EventRoutes {
 
   /** A body may leave out nearly all values, so it counts once more for each so many columns. */
   private static final int NARROW_COLUMNS = 16;
+
+  private static final int FEW_REJECTED_ROWS = 100;
 
   /** Its queue is bounded by the memory that the server grants to unanswered bodies. */
   private static final Executor LARGE_BATCHES =
@@ -206,7 +206,7 @@ final class EventRoutes {
                   pauses.onRefusal(sourceOf(request), problem);
                 }
               })
-          .thenApply(receipt -> answer(receipt, identity, intake, hasIds))
+          .thenCompose(receipt -> answerLater(receipt, identity, intake, hasIds))
           .thenApplyAsync(
               saved -> {
                 correction.learn().run();
@@ -228,7 +228,8 @@ final class EventRoutes {
             return problem;
           };
       return site.receiptFor(identity.orElseThrow(refusal))
-          .thenApply(receipt -> answer(receipt.orElseThrow(refusal), identity, intake, false));
+          .thenCompose(
+              receipt -> answerLater(receipt.orElseThrow(refusal), identity, intake, false));
     }
   }
 
@@ -256,36 +257,44 @@ final class EventRoutes {
     return new Batch.Identity(ofKey.getLong(), ofKey.getLong(), ofBody.getLong());
   }
 
+  /** A receipt comes on the site's thread, which has no time for many rejected rows. */
+  private CompletableFuture<Reply> answerLater(
+      Receipt receipt, Optional<Batch.Identity> identity, Intake intake, boolean hasIds) {
+    boolean isLong =
+        receipt instanceof Receipt.Saved saved
+            && saved.skipped().rejected().count() > FEW_REJECTED_ROWS;
+    return CompletableFuture.supplyAsync(
+        () -> answer(receipt, identity, intake, hasIds), isLong ? LARGE_BATCHES : Runnable::run);
+  }
+
   private Reply answer(
       Receipt receipt, Optional<Batch.Identity> identity, Intake intake, boolean hasIds) {
     if (receipt instanceof Receipt.Saved saved) {
       noteRefused(intake, saved.skipped().rejected());
-      byte[] body =
-          Json.object(
-              json -> {
-                json.writeStringField("site", site.site());
-                json.writeNumberField("first", saved.firstSeq());
-                json.writeNumberField("count", saved.count());
-                json.writeNumberField("saved_at", saved.savedAtMs());
-                json.writeNumberField("shift", saved.shiftMs());
-                // A retry gets the same body from every build, so these are there only for batches
-                // that no older build takes.
-                if (hasIds || saved.skipped().repeats() > 0) {
-                  json.writeNumberField("repeats", saved.skipped().repeats());
-                }
-                if (intake.skipsBadRows() || !saved.skipped().rejected().isEmpty()) {
-                  writeRejected(json, saved.skipped().rejected());
-                }
-              });
+      Json.Fields fields =
+          json -> {
+            json.writeStringField("site", site.site());
+            json.writeNumberField("first", saved.firstSeq());
+            json.writeNumberField("count", saved.count());
+            json.writeNumberField("saved_at", saved.savedAtMs());
+            json.writeNumberField("shift", saved.shiftMs());
+            // A retry gets the same body from every build, so these are there only for batches
+            // that no older build takes.
+            if (hasIds || saved.skipped().repeats() > 0) {
+              json.writeNumberField("repeats", saved.skipped().repeats());
+            }
+          };
       Optional<Seen> seen =
           saved.count() == 0
               ? Optional.empty()
               : site.seenOf(SavedBatch.of(saved, identity.orElse(null)));
-      return new Reply.Whole(200, "application/json", body, Seen.asHeader(seen));
+      return intake.skipsBadRows() || !saved.skipped().rejected().isEmpty()
+          ? ReceiptBody.reply(fields, saved.skipped().rejected(), Seen.asHeader(seen))
+          : new Reply.Whole(200, "application/json", Json.object(fields), Seen.asHeader(seen));
     }
     if (receipt instanceof Receipt.Refused refused) {
       noteRefused(intake, refused.rows());
-      Rejections.Row first = refused.rows().rows().get(0);
+      Rejections.Row first = refused.rows().iterator().next();
       throw badRow(first.isConflict() ? 409 : 400, first.line(), first.reason());
     }
     if (receipt instanceof Receipt.KeyReused reused) {
@@ -300,19 +309,8 @@ final class EventRoutes {
 
   private void noteRefused(Intake intake, Rejections rejected) {
     if (!rejected.isEmpty()) {
-      site.onRefused(intake.stream().name(), rejected.rows().stream().map(Rejections.Row::reason));
+      site.onRefused(intake.stream().name(), rejected.stream().map(Rejections.Row::reason));
     }
-  }
-
-  private static void writeRejected(JsonGenerator json, Rejections rejected) throws IOException {
-    json.writeArrayFieldStart("rejected");
-    for (Rejections.Row row : rejected.rows()) {
-      json.writeStartObject();
-      json.writeNumberField("line", row.line());
-      json.writeStringField("reason", row.reason());
-      json.writeEndObject();
-    }
-    json.writeEndArray();
   }
 
   private CompletableFuture<Reply> read(Request request) {

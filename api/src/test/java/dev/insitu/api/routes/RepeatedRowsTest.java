@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -126,6 +127,21 @@ class RepeatedRowsTest {
     assertThat(first.response().headers().firstValue("Seen")).isPresent();
     assertThat(again.body()).contains("\"first\":2,\"count\":0,").endsWith("\"repeats\":1}");
     assertThat(again.response().headers().firstValue("Seen")).isEmpty();
+  }
+
+  /** The conflicts are found after the other bad rows, and lie between them. */
+  @Test
+  void aLongReceiptHasAllItsRowsInOrderAndIsTheSameForARepeat() {
+    String body = "id,n\na,1\n" + "a,2\nb,\u010d\n".repeat(10_000);
+    Answer first = post("cdr", "?rejects=skip", body, "Idempotency-Key", "k");
+
+    assertThat(first.json().get("rejected").findValues("line"))
+        .map(JsonNode::asInt)
+        .isEqualTo(IntStream.range(3, 20_003).boxed().toList());
+    assertThat(first.json().get("rejected").get(19_999).get("reason").asText()).contains("\u010d");
+    assertThat(first.response().headers().firstValue("Seen")).isPresent();
+    assertThat(post("cdr", "?rejects=skip", body, "Idempotency-Key", "k").body())
+        .isEqualTo(first.body());
   }
 
   @Test

@@ -63,6 +63,7 @@ public final class LaneFilter {
   private final Map<Integer, RuleFilter> rules = new TreeMap<>();
   private final Map<String, KeyFilter> keys = new LinkedHashMap<>();
   private final List<PacedAnswers.Slice> slices = new ArrayList<>();
+  private final ExhibitQueue exhibits;
 
   /** Rules that each cost less than pushing all their events may together cost more. */
   private FilterStrategy together;
@@ -89,6 +90,7 @@ public final class LaneFilter {
     this.admission = admission;
     this.state = state;
     this.cache = cache;
+    this.exhibits = new ExhibitQueue(cache);
     this.together =
         new FilterStrategy(FilterStrategy.Mode.CLAIMING, cache.lane(), state.closedMs());
     this.accounted = cache.indexed();
@@ -120,8 +122,9 @@ public final class LaneFilter {
       spentUnits = 0;
     }
     doubtNewEvents();
-    if (!requests.isEmpty()) {
-      new LaneRequests(state, cache, rules, enforced, this::filterOf).serve(requests, urgent);
+    if (!requests.isEmpty() || !exhibits.isEmpty()) {
+      new LaneRequests(state, cache, rules, enforced, this::filterOf, exhibits)
+          .serve(requests, urgent);
     }
     for (PacedAnswers.Slice slice : slices) {
       RuleFilter rule = Objects.requireNonNull(rules.get(slice.pull().rule()));

@@ -6,6 +6,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
+import dev.insitu.site.WorkSlice;
 import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
@@ -13,7 +14,6 @@ import dev.insitu.site.log.SiteState;
 import dev.insitu.site.pull.Responder;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,9 +23,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the coordinators' requests about one lane, for one report. */
 final class LaneRequests {
-  /** The events of one instant among which a pattern's steps are looked for. */
-  private static final int MOST_STEP_CANDIDATES = 1024;
-
   private static final int SAMPLED_EVENTS = 256;
 
   /** A sampled key's events are counted up to this many. */
@@ -39,6 +36,7 @@ final class LaneRequests {
   private final Map<Integer, RuleFilter> rules;
   private final List<RuleFilter> enforced;
   private final Function<String, KeyFilter> filters;
+  private final ExhibitQueue exhibits;
 
   /** The function gives the report's filter for a key. */
   LaneRequests(
@@ -46,7 +44,9 @@ final class LaneRequests {
       LaneCache cache,
       Map<Integer, RuleFilter> rules,
       List<RuleFilter> enforced,
-      Function<String, KeyFilter> filters) {
+      Function<String, KeyFilter> filters,
+      ExhibitQueue exhibits) {
+    this.exhibits = exhibits;
     this.state = state;
     this.cache = cache;
     this.rules = rules;
@@ -89,8 +89,8 @@ final class LaneRequests {
             .say(
                 new Statement.Lift(
                     rest.lane(), rest.key(), rest.rule(), rest.fromMs(), rest.untilMs()));
-      } else if (request instanceof Request.Exhibit wanted && enforcedRule(wanted.rule()) != null) {
-        exhibit(Objects.requireNonNull(enforcedRule(wanted.rule())).rule(), wanted);
+      } else if (request instanceof Request.Exhibit wanted) {
+        exhibits.add(wanted);
       } else if (request instanceof Request.Tally tally && enforcedRule(tally.rule()) != null) {
         Objects.requireNonNull(enforcedRule(tally.rule()))
             .recordTally(tally.pulls(), state.closedBeat(), state.closedMs());
@@ -98,6 +98,7 @@ final class LaneRequests {
         Objects.requireNonNull(enforcedRule(pause.rule())).pause(pause.onlyIfLagging());
       }
     }
+    exhibits.serve(this::enforcedRule, filters, state.limits().slice(WorkSlice.UNITS));
     for (Map.Entry<RuleFilter, Integer> stray : strays.entrySet()) {
       RuleFilter rule = stray.getKey();
       if (stray.getValue() > 0 && rule.strategy().mode() == FilterStrategy.Mode.SILENT) {
@@ -109,35 +110,6 @@ final class LaneRequests {
                 state.closedMs());
       }
     }
-  }
-
-  /**
-   * The event that was saved first is sure to count in the alert. A pattern may need others, and
-   * under SETTLE only the coordinator can tell which.
-   */
-  private void exhibit(LaneRule rule, Request.Exhibit wanted) {
-    KeyFilter filter = filters.apply(wanted.key());
-    List<SavedEvent> candidates =
-        Arrays.stream(filter.history().sentSeqsAround(wanted.timeMs()))
-            .filter(seq -> filter.history().isKnownTo(rule, seq))
-            // A repeated request then goes on through a crowded instant.
-            .filter(
-                seq ->
-                    !rule.rule().settles()
-                        || !Objects.requireNonNull(filter.history().sent(seq)).exhibit())
-            .mapToObj(cache::read)
-            .filter(
-                saved ->
-                    saved != null
-                        && saved.event().time() == wanted.timeMs()
-                        && rule.isRelevant(saved.event()))
-            .limit(
-                rule.patternEvidence() == null && !rule.rule().settles() ? 1 : MOST_STEP_CANDIDATES)
-            .toList();
-    candidates.stream()
-        .limit(rule.rule().settles() ? MOST_STEP_CANDIDATES : 1)
-        .forEach(saved -> filter.pushes().exhibit(rule, saved));
-    filter.pushes().exhibitSteps(rule, candidates);
   }
 
   private @Nullable RuleFilter enforcedRule(int id) {
