@@ -251,6 +251,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A command hung when its node fell silent in the middle of an answer](answer-that-stops-halfway.md)
 - [An edited `beatMs` left a site down, even once it was put back](edited-beat.md)
 - [A client that paged through the pending list kept a backlog in the heap](paging-starved-a-backlog.md)
+- [A list's edits and expiries ended all members of a site](lists-filled-a-members-heap.md)
+- [Repeats of a batch of bad rows ended a member](receipts-of-repeats-ended-a-member.md)
+- [Late matches of four cards stopped their site](exhibits-hung-a-site.md)
 
 **Security**
 - [One message from a site's member changed all rules](forged-catalog.md)
