@@ -130,6 +130,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The copy to Kafka skipped records after the coordinators had run once without their volumes](kafka-copy-skips-records.md)
 
 **Missed, double or wrong answers**
+- [Filters that print alike were taken for the same](filters-that-print-alike.md)
 - [A withdrawn allowance skipped every 512th key](withdrawal-skips-a-key.md)
 - [Two ways in which a catch-up hid a match](ceilings-after-a-catch-up.md), and an ordeal for one site.
 - [Removing a dead site lost the alerts that waited for it](removing-a-dead-site.md)

@@ -203,7 +203,7 @@ public final class Expressions {
     return value instanceof Value.Text text ? 1 + text.text().length() / PRICED_CHARACTERS : 1;
   }
 
-  /** The expression for people. Different expressions have different texts. */
+  /** The expression for people. All calls of SHARE, which only filters have, print alike. */
   public static String text(Operand operand, Schema stream) {
     if (operand instanceof Call call) {
       return call.function()

@@ -54,6 +54,11 @@ public interface Filter {
         .allMatch(column -> rule.stream().columns().get(column).type().isCertain());
   }
 
+  /** Whether some filter of the rule weighs an event by a bound that is looked up for it. */
+  static boolean hasBoundForEachKey(Rule rule) {
+    return Filters.hasBoundForEachKey(rule);
+  }
+
   /** The weight of a relevant event; it may be 0. */
   double weight(Event event);
 
@@ -73,10 +78,16 @@ public interface Filter {
    */
   double budget();
 
-  /** Equal for filters that total the same thing under the same condition, whatever their needs. */
+  /**
+   * Equal only for filters that total the same thing under the same condition, whatever their
+   * needs. An event that is relevant to both then adds the same to each, up to the lower need.
+   */
   Object subject();
 
-  /** True only if no events weigh more under this filter than under the other. */
+  /**
+   * True only if no events weigh more under this filter than under the other. Both rules must have
+   * the same relevant events.
+   */
   default boolean weighsAtMost(Filter other) {
     // A sum's heaviest event is the same under any bound, but for the last bits.
     return subject().equals(other.subject())

@@ -1,14 +1,9 @@
 package dev.insitu.rules;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -309,16 +304,6 @@ public record Rule(
             waitsForAllSites,
             text)
         : this;
-  }
-
-  /** A short name for the text, for the parts of a rule that would each keep a copy of it. */
-  public String fingerprint() {
-    try {
-      byte[] digest = MessageDigest.getInstance("SHA-256").digest(text.getBytes(UTF_8));
-      return HexFormat.of().formatHex(digest);
-    } catch (NoSuchAlgorithmException impossible) {
-      throw new AssertionError(impossible);
-    }
   }
 
   /** The declared and hidden columns that the rule reads, those of its key included. */

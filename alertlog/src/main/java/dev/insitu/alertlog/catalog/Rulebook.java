@@ -14,6 +14,7 @@ import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.protocol.proto.DeclareTable;
 import dev.insitu.protocol.proto.SavedRule;
 import dev.insitu.protocol.proto.SiteRemoval;
+import dev.insitu.rules.Filter;
 import dev.insitu.rules.Lateness;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.RuleException;
@@ -288,6 +289,12 @@ public final class Rulebook {
 
   public void raise(FeatureLevel level, boolean finerSums) {
     if (isFounded() && !catalog.level().allows(level)) {
+      if (level.allows(FeatureLevel.V16) && !level().allows(FeatureLevel.V16)) {
+        // Earlier builds took all such bounds for the same, and so promised too low ceilings.
+        lanes.reopenIf(
+            lane ->
+                lane.members().stream().map(rules::ruleOf).anyMatch(Filter::hasBoundForEachKey));
+      }
       setLevel(level);
       allowFinerSums(finerSums);
       publish(catalog.changedMs());

@@ -39,7 +39,7 @@ public final class OrdealCommand implements Callable<Integer> {
               + " 4000000000000 on last for hours, with streams of different lateness."
               + " Add 10000000000000 to any of these for handovers and faults of the standby, or 20000000000000 for no standby,"
               + " and then 100000000000000 for slow sites, 1000000000000000 for rules that act, and from 900000000000 on 2000000000000000 for tables."
-              + " Last, add 10000000000000000 for the small allowances of 400 sites.")
+              + " Last, add 10000000000000000 for the small allowances of 400 sites, and 100000000000000000 for changes of filters and small edits of rules.")
   long seed;
 
   @Option(names = "--seeds", paramLabel = "N", description = "How many seeds to run. Default: 1.")

@@ -112,6 +112,9 @@ public final class Ordeal {
   /** Added to any of those, it cuts the allowances as for 400 sites. */
   public static final long WITH_SMALL_ALLOWANCES = 10 * WITH_ACTIONS;
 
+  /** Added to any of those, it gives the same run with {@link FilterChanges}. */
+  public static final long WITH_FILTER_CHANGES = 10 * WITH_SMALL_ALLOWANCES;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -159,6 +162,7 @@ public final class Ordeal {
   private final StreamChanges streamChanges;
   private final ListChanges listChanges;
   private final @Nullable Bars bars;
+  private final @Nullable FilterChanges filterChanges;
   private final History history;
   private final Senders senders;
   private final @Nullable MembershipChanges membershipChanges;
@@ -231,7 +235,8 @@ public final class Ordeal {
     Topology plain =
         World.topology(
             sites, List.of(3, 3, 3, 6, 8).get(random.nextInt(5)), Topology.DEFAULT_BEAT_MS);
-    int spareShares = namedSeed >= WITH_SMALL_ALLOWANCES ? 400 - sites.size() : 0;
+    int spareShares =
+        namedSeed % WITH_FILTER_CHANGES >= WITH_SMALL_ALLOWANCES ? 400 - sites.size() : 0;
     Topology topology =
         new Topology(
             plain.sites(), plain.teams(), plain.beatMs(), Roster.of(plain.sites(), spareShares));
@@ -269,6 +274,10 @@ public final class Ordeal {
     this.membershipChanges =
         forMembers.nextInt(4) == 0 && !isMixed
             ? new MembershipChanges(world, forMembers, this.diary)
+            : null;
+    this.filterChanges =
+        namedSeed >= WITH_FILTER_CHANGES
+            ? new FilterChanges(world, new SplittableRandom(namedSeed), this.diary)
             : null;
     this.history = new History(List.of());
     this.senders =
@@ -382,6 +391,9 @@ public final class Ordeal {
     }
     if (membershipChanges != null) {
       membershipChanges.start(spanMs);
+    }
+    if (filterChanges != null) {
+      filterChanges.start(spanMs);
     }
     sendCalls();
     extremeKeys.start(world.timeline, this::nowMs, senders::send);

@@ -231,7 +231,7 @@ public final class SiteMachine extends Machine {
   }
 
   private CompletableFuture<byte[]> propose(byte[] entry) {
-    return log.appendAsLeader(this, entry)
+    return log.appendAsLeader(this, world.siteMoves.apply(entry))
         .whenComplete(
             (result, failure) -> {
               if (failure != null) {

@@ -92,6 +92,11 @@ final class Workload {
     return Script.parse((late == null ? text : late.declareIn(text.toString())) + furtherRules);
   }
 
+  /** Whether this is the name of one of its random rules. */
+  static boolean owns(String rule) {
+    return rule.startsWith("rule");
+  }
+
   /** No stream ever takes a later event. */
   long mostLateMs() {
     return late == null ? Time.LATEST_MS : late.mostMs;

@@ -25,6 +25,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -132,6 +133,9 @@ public final class World {
 
   /** Is told when a leader's log gets the report of a beat, and when that was due. */
   public @Nullable ObjLongConsumer<String> onReported;
+
+  /** Changes each move of a site's leader before it is logged, as a faulty build would. */
+  public UnaryOperator<byte[]> siteMoves = UnaryOperator.identity();
 
   public Reader reader = (coordinator, offset, record) -> {};
   public Listener listener = (to, from, message) -> {};

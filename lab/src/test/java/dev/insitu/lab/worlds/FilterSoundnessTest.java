@@ -148,7 +148,7 @@ class FilterSoundnessTest {
         .isGreaterThanOrEqualTo(1);
   }
 
-  private static List<Filter> filtersOf(Rule rule) {
+  static List<Filter> filtersOf(Rule rule) {
     return Stream.concat(Filter.of(rule).stream(), Filter.further(rule).stream()).toList();
   }
 

@@ -19,6 +19,8 @@ import dev.insitu.rules.probability.patterns.PatternEvidence;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -199,7 +201,8 @@ public final class LaneRule {
 
   /** True only if every ceiling that holds for the other member would hold for this one too. */
   public boolean fitsCeilingsOf(LaneRule other) {
-    return relevance.digest() == other.relevance.digest()
+    return rule.key().equals(other.rule.key())
+        && tests().equals(other.tests())
         && other.columns.covers(columns)
         && reachMs <= other.reachMs
         && fromMs() >= other.fromMs()
@@ -212,6 +215,11 @@ public final class LaneRule {
                             its ->
                                 shares[own] <= other.shares[its]
                                     && filters.get(own).weighsAtMost(other.filters.get(its))));
+  }
+
+  /** They decide which events are relevant. A digest of them could collide. */
+  private Set<Predicate> tests() {
+    return Relevance.predicatesOf(rule.body()).collect(Collectors.toSet());
   }
 
   /** The most that testing and weighing this event takes of a {@link WorkBudget}. */

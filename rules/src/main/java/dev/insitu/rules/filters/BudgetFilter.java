@@ -92,10 +92,7 @@ final class BudgetFilter implements Filter {
 
   @Override
   public Object subject() {
-    return List.of(
-        rule.sites(),
-        rule.body() instanceof Rule.Having having ? having.where() : rule.body(),
-        own.name());
+    return own.subject();
   }
 
   @Override

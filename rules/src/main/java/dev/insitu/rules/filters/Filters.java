@@ -2,7 +2,9 @@ package dev.insitu.rules.filters;
 
 import dev.insitu.rules.Evaluator;
 import dev.insitu.rules.Filter;
+import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.probability.ImpliedRules;
 import dev.insitu.rules.probability.totals.Measure;
 import java.util.List;
@@ -10,6 +12,7 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Derives a rule's filters. */
 public final class Filters {
@@ -63,6 +66,17 @@ public final class Filters {
       }
     }
     return finer;
+  }
+
+  /** See {@link Filter#hasBoundForEachKey}. */
+  public static boolean hasBoundForEachKey(Rule rule) {
+    return rule.body() instanceof Rule.Judged judged
+        && Stream.of(judged.envelope(), judged.fuller())
+            .flatMap(body -> body instanceof Rule.Compound it ? it.goal().bounds() : Stream.empty())
+            .anyMatch(
+                bound ->
+                    bound.demand().value() instanceof Predicate.Call call
+                        && call.function() == ScalarFunction.SHARE);
   }
 
   /** See {@link Filter#acrossSites}. */

@@ -14,6 +14,7 @@ import dev.insitu.rules.probability.numbers.Threshold;
 import dev.insitu.rules.probability.predicates.Columns;
 import dev.insitu.rules.probability.predicates.Odds;
 import dev.insitu.rules.probability.totals.EventSeries;
+import dev.insitu.rules.probability.totals.Subject;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.IdentityHashMap;
@@ -77,13 +78,13 @@ public final class CompoundEvaluator implements Evaluator {
   private ToDoubleBiFunction<EventSeries, WorkBudget> marginal(Bound bound, boolean isUncertain) {
     Bound whole =
         new Bound(Predicate.both(body.where(), bound.filter()), bound.demand(), bound.text());
-    Rule alone = ImpliedRules.rule(rule, whole, rule.threshold());
     if (isUncertain) {
-      return Evaluator.of(alone)::probability;
+      return Evaluator.of(ImpliedRules.rule(rule, whole, rule.threshold()))::probability;
     } else if (bound.demand().atLeast() == 0) {
       return (window, work) -> 1;
     }
-    String name = alone.text().intern();
+    Object name =
+        List.of(CertainTotal.class, new Subject(rule, whole.filter(), List.of(bound.demand())));
     Odds passes = new Odds(rule, whole.filter(), List.of(bound.demand().value()));
     return (window, work) -> {
       if (window.isPaged()) {

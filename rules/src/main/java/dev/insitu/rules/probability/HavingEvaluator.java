@@ -50,7 +50,7 @@ public final class HavingEvaluator implements Evaluator {
     threshold = Threshold.of(rule);
     demands = Demands.binding(having.demands());
     jointOdds = new Odds(rule, where, Demands.values(demands));
-    allTotals = Totals.of(rule, jointOdds, demands);
+    allTotals = Totals.of(rule, where, jointOdds, demands);
     measures = Measure.of(rule);
   }
 
@@ -167,7 +167,7 @@ public final class HavingEvaluator implements Evaluator {
       case 0 -> 1;
       case 1 -> tallies[last].reaches(grid.unit(), true);
       default ->
-          (open.size() == demands.size() ? allTotals : Totals.of(rule, jointOdds, open))
+          (open.size() == demands.size() ? allTotals : Totals.of(rule, where, jointOdds, open))
               .distribution(events, grid, work)
               .probability(work);
     };

@@ -126,8 +126,7 @@ public final class ImpliedRules {
         threshold,
         whole.quietMs(),
         whole.waitsForAllSites(),
-        // Evaluators name what they have read of a key's events by this text.
-        whole.fingerprint() + " -- " + bound.text());
+        bound.text());
   }
 
   private static List<List<Bound>> ofGoal(Predicate where, Rule.Goal goal) {

@@ -288,7 +288,10 @@ final class Envelopes {
     return List.of(new Bound(filter, demand, unique(text)));
   }
 
-  /** Evaluators tell bounds apart by their texts. */
+  /**
+   * Bounds with different texts get a filter each, even if they mean the same. Stored rules name
+   * their filters by position, so that must not change.
+   */
   private String unique(String text) {
     String own = text;
     for (int copy = 2; !texts.add(own); copy++) {

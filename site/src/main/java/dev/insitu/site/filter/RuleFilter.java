@@ -6,8 +6,10 @@ import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.rules.Filter;
 import dev.insitu.site.catchup.InheritedClaims;
 import dev.insitu.site.catchup.Rescan;
 import dev.insitu.site.catchup.RuleBacklog;
@@ -67,8 +69,11 @@ public final class RuleFilter {
   /** Is told when a rule that has been enforced gets a backlog. */
   Runnable onFallenBehind = () -> {};
 
-  /** Null unless the allowance is being lowered. */
+  /** Null unless the allowance is being lowered, or the ceilings are being checked. */
   private @Nullable Rescan withdrawal;
+
+  /** Whether it was opened by another leader, and {@link #mayHaveFalseCeilings} since then. */
+  private boolean doubtsCeilings;
 
   /** A sliver makes every pull a broadcast, and is worth that only if keys are seldom seen. */
   private boolean onTrial;
@@ -116,6 +121,7 @@ public final class RuleFilter {
     this.talliedBeat = site.closedBeat();
     this.changedBeat = site.closedBeat();
     this.enforced = state.isOpen();
+    this.doubtsCeilings = enforced && mayHaveFalseCeilings();
     // An old rule is opened anew when its filter changes, and after a loss.
     account.established = !state.rule.mayLag(Math.min(state.openedMs(), site.closedMs()));
     if (state.watermark().lags()) {
@@ -168,7 +174,17 @@ public final class RuleFilter {
    * not.
    */
   boolean doubtsCache() {
-    return !lags() && (withdrawal != null || plan == Plan.ADAPTIVE && pushesAll());
+    return !lags()
+        && ((withdrawal != null && !doubtsCeilings) || (plan == Plan.ADAPTIVE && pushesAll()));
+  }
+
+  /**
+   * Builds below level 16 take all bounds for each key for the same, and promise too little. Such a
+   * build may have led until the level is raised, which opens these rules anew.
+   */
+  private boolean mayHaveFalseCeilings() {
+    return !site.catalog().level().allows(FeatureLevel.V16)
+        && Filter.hasBoundForEachKey(rule().rule());
   }
 
   /** Whether the rule is open, or this report opens it. */
@@ -211,11 +227,14 @@ public final class RuleFilter {
           Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, wantsAllowance() ? share : WeightLevel.NONE);
       long fromSeq = firstSeqFrom(rule().fromMs() - rule().withinMs(), cache);
       backlog = fromSeq < site.closedSeq() ? new RuleBacklog(site, events, this, fromSeq) : null;
-      if (backlog != null) {
+      if (backlog != null && !mayHaveFalseCeilings()) {
         backlog.inherited = InheritedClaims.find(this, others, cache, site.reportedSeq());
       }
     } else if (!enforced || withdrawal != null || lags()) {
       return;
+    } else if (doubtsCeilings) {
+      long fromMs = rule().fromMs() - rule().withinMs();
+      withdrawal = new Rescan(this, fromMs, firstSeqFrom(fromMs, cache), site.closedSeq());
     } else if (wantsAllowance() && allowance.last() < share) {
       long fromMs = Time.floor(nowMs - (isSliver ? USUALLY_LATE_MS : 0));
       allowance = allowance.raise(fromMs, Time.MAX_TIME, share);
@@ -243,6 +262,7 @@ public final class RuleFilter {
   Optional<Statement> endReport() {
     if (withdrawal != null && withdrawal.isDone(site.closedSeq())) {
       withdrawal = null;
+      doubtsCeilings = false;
     }
     Statement.Allowance now =
         announcement(backlog == null ? state.watermark() : backlog.watermark());

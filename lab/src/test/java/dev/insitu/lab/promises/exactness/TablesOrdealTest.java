@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.lab.history.Checker;
 import dev.insitu.lab.simulator.Ordeal;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -19,5 +20,13 @@ class TablesOrdealTest {
 
     assertThat(verdict.violations()).isEmpty();
     assertThat(verdict.alerts()).isPositive();
+  }
+
+  /** One of its rules has two bounds for each key. */
+  @Test
+  void everyPromiseHoldsUnderEachFilter() {
+    long seed = Ordeal.WITH_FILTER_CHANGES + Ordeal.WITH_TABLES + Ordeal.FIRST_SETTLE_SEED + 146;
+
+    assertThat(new Ordeal(seed, false, null).run().verdict().violations()).isEmpty();
   }
 }

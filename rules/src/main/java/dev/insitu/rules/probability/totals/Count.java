@@ -24,6 +24,7 @@ public final class Count implements Measure {
   public static final Predicate.Operand SITE = new Predicate.ColumnRef(Predicate.SITE);
 
   private final String name;
+  private final Subject subject;
   private final Odds odds;
   private final Totals total;
 
@@ -32,8 +33,10 @@ public final class Count implements Measure {
 
   private final boolean countsSites;
 
-  private Count(String name, Odds odds, Totals total, Predicate.@Nullable Operand counted) {
+  private Count(
+      String name, Subject subject, Odds odds, Totals total, Predicate.@Nullable Operand counted) {
     this.name = name;
+    this.subject = subject;
     this.odds = odds;
     this.total = total;
     this.counted = counted;
@@ -42,12 +45,13 @@ public final class Count implements Measure {
 
   static Count of(Rule rule, Predicate where, Demand demand) {
     Odds odds = new Odds(rule, where, List.of(demand.value()));
-    Totals total = Totals.of(rule, odds, List.of(demand));
+    Totals total = Totals.of(rule, where, odds, List.of(demand));
     if (demand.aggregate() == Aggregate.COUNT) {
-      return new Count("COUNT(*)", odds, total, null);
+      return new Count("COUNT(*)", events(rule, where), odds, total, null);
     }
     String name = Expressions.text(demand.value(), rule.stream());
-    return new Count("COUNT(DISTINCT " + name + ")", odds, total, demand.value());
+    Subject subject = Subject.of(rule, where, Aggregate.COUNT_DISTINCT, demand.value());
+    return new Count("COUNT(DISTINCT " + name + ")", subject, odds, total, demand.value());
   }
 
   /** Steps with the same predicate need as many different times at which it holds. */
@@ -55,12 +59,15 @@ public final class Count implements Measure {
     Rule.Step step = alike.get(0);
     String name = "the count of step " + step.name();
     Odds odds = new Odds(rule, step.predicate());
-    List<Demand> times = List.of(new Demand(Aggregate.COUNT_DISTINCT, 0, alike.size()));
-    return new Count(
-        name,
-        odds,
-        new Totals((rule.fingerprint() + name).intern(), odds, times, PagedGroups.BY_TIME),
-        null);
+    Demand times = new Demand(Aggregate.COUNT_DISTINCT, Predicate.TIME, alike.size());
+    Totals total =
+        new Totals(new Subject(rule, step.predicate(), List.of(times)), odds, PagedGroups.BY_TIME);
+    return new Count(name, events(rule, step.predicate()), odds, total, null);
+  }
+
+  /** Under it each event weighs by its own chance, as it does for a step. */
+  private static Subject events(Rule rule, Predicate where) {
+    return Subject.of(rule, where, Aggregate.COUNT, SITE);
   }
 
   public boolean countsSites() {
@@ -130,6 +137,11 @@ public final class Count implements Measure {
   @Override
   public double chance(Event event) {
     return odds.chance(event);
+  }
+
+  @Override
+  public Subject subject() {
+    return subject;
   }
 
   @Override

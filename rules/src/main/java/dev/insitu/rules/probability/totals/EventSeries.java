@@ -26,14 +26,14 @@ public final class EventSeries extends AbstractList<Event> implements RandomAcce
   private record Question(Object name, int from, int until) {}
 
   private final List<Event> whole;
-  private final Map<String, Object> readings;
+  private final Map<Object, Object> readings;
   private final CheckpointCache checkpoints;
   private final int from;
   private final int until;
 
   private EventSeries(
       List<Event> whole,
-      Map<String, Object> readings,
+      Map<Object, Object> readings,
       CheckpointCache checkpoints,
       int from,
       int until) {
@@ -51,8 +51,12 @@ public final class EventSeries extends AbstractList<Event> implements RandomAcce
         : new EventSeries(events, new HashMap<>(), new CheckpointCache(), 0, events.size());
   }
 
-  /** What has been read from the whole series under this name. It is read on the first call. */
-  public <T> T reading(String name, Class<T> type, Function<List<Event>, T> read) {
+  /**
+   * What has been read from the whole series under this name. It is read on the first call.
+   *
+   * @param name equal only for equal readings, as a {@link Subject} or a rule's whole text is
+   */
+  public <T> T reading(Object name, Class<T> type, Function<List<Event>, T> read) {
     return type.cast(readings.computeIfAbsent(name, unread -> read.apply(whole)));
   }
 

@@ -52,6 +52,9 @@ public sealed interface Measure permits Count, Sum {
   /** The chance that the event adds anything. */
   double chance(Event event);
 
-  /** What is totalled, in the words of the rule. */
+  /** What is totalled. Measures with equal subjects differ only in their needs. */
+  Subject subject();
+
+  /** The same for people. Different measures may have the same name. */
   String name();
 }

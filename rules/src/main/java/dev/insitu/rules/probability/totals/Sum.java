@@ -16,6 +16,7 @@ import java.util.List;
 /** The sum of an expression over the events that satisfy a predicate. */
 public final class Sum implements Measure {
   private final String name;
+  private final Subject subject;
   private final int need;
   private final Odds odds;
   private final Predicate.Operand value;
@@ -24,9 +25,10 @@ public final class Sum implements Measure {
   Sum(Rule rule, Predicate where, Rule.Demand demand) {
     value = demand.value();
     name = "SUM(" + Expressions.text(value, rule.stream()) + ")";
+    subject = Subject.of(rule, where, Rule.Aggregate.SUM, value);
     need = Math.toIntExact(demand.atLeast());
     odds = new Odds(rule, where, List.of(value));
-    total = Totals.of(rule, odds, List.of(demand));
+    total = Totals.of(rule, where, odds, List.of(demand));
   }
 
   @Override
@@ -73,6 +75,11 @@ public final class Sum implements Measure {
   @Override
   public double chance(Event event) {
     return odds.chance(event);
+  }
+
+  @Override
+  public Subject subject() {
+    return subject;
   }
 
   @Override

@@ -25,7 +25,7 @@ public final class Totals {
   private static final int SHORTEST_SLIDING = 32;
   private static final int MOST_UNKEPT_CELLS = 64;
 
-  private final String name;
+  private final Subject subject;
   private final Odds odds;
   private final List<Demand> demands;
   private final int[] needs;
@@ -33,15 +33,14 @@ public final class Totals {
   private final Function<Event, Object> groupOf;
 
   /**
-   * The totals of these demands.
+   * The totals of a subject.
    *
-   * @param name the same for all totals that read the same from an event, and for no others
    * @param groupOf the value that the COUNT_DISTINCT among the demands counts, if there is one
    */
-  Totals(String name, Odds odds, List<Demand> demands, Function<Event, Object> groupOf) {
-    this.name = name;
+  Totals(Subject subject, Odds odds, Function<Event, Object> groupOf) {
+    this.subject = subject;
     this.odds = odds;
-    this.demands = demands;
+    this.demands = subject.demands();
     this.groupOf = groupOf;
     needs = new int[demands.size()];
     int distinct = -1;
@@ -52,8 +51,11 @@ public final class Totals {
     groupCount = distinct;
   }
 
-  /** The totals of a HAVING's demands. The odds must settle the columns that they sum. */
-  public static Totals of(Rule rule, Odds odds, List<Demand> demands) {
+  /**
+   * The totals of a HAVING's demands. The odds are those of the WHERE, and settle the summed
+   * columns.
+   */
+  public static Totals of(Rule rule, Predicate where, Odds odds, List<Demand> demands) {
     Predicate.Operand counted =
         demands.stream()
             .filter(demand -> demand.aggregate() == Aggregate.COUNT_DISTINCT)
@@ -61,9 +63,8 @@ public final class Totals {
             .findAny()
             .orElse(Count.SITE);
     return new Totals(
-        (rule.fingerprint() + demands).intern(),
+        new Subject(rule, where, demands),
         odds,
-        demands,
         counted.equals(Count.SITE) ? Event::site : event -> Expressions.evaluate(counted, event));
   }
 
@@ -72,7 +73,7 @@ public final class Totals {
       EventSeries window, CheckpointCache.Kind<A> kind, WorkBudget work) {
     if (window.isPaged()) {
       return window.folded(
-          List.of(name, kind.name()),
+          List.of(subject, kind.name()),
           events -> PagedTotals.over(this, events, kind, work),
           A::cells);
     }
@@ -84,7 +85,8 @@ public final class Totals {
 
   /** Of the whole series, which must not be paged. */
   Contributions contributions(EventSeries window, WorkBudget work) {
-    return window.reading(name, Contributions.class, whole -> new Contributions(this, whole, work));
+    return window.reading(
+        subject, Contributions.class, whole -> new Contributions(this, whole, work));
   }
 
   /** The joint distribution on a window. It is valid until the next call for this grid. */
