@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.microsoft.playwright.Page;
+import com.microsoft.playwright.Route;
+import com.microsoft.playwright.options.BoundingBox;
 import dev.insitu.cli.client.Nodes;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -52,6 +54,9 @@ class QueueTest {
             + RULE.formatted("slight", 1, "SEVERITY LOW")
             + RULE.formatted("many", 1, "")
             + RULE.formatted("bulk", 1, "")
+            + RULE.formatted("typed", 1, "")
+            + RULE.formatted("strayed", 1, "")
+            + RULE.formatted("skimmed", 1, "")
             + RULE.formatted("other", 1, "")
             + RULE.formatted("busy", 100_000, "");
     cluster = TestCluster.up(root, 2, rules);
@@ -146,6 +151,117 @@ class QueueTest {
     assertThat(page.locator("#cases .pill"))
         .hasText(new String[] {"false alarm", "open", "false alarm", "open"});
     assertThat(caseOf("k2").get("status").asText()).isEqualTo("open");
+  }
+
+  @Test
+  void aNoteThatIsTypedWhileTheCardIsBusyGoesIntoItsBox() throws Exception {
+    pay("t1,typed,0.9", "t2,typed,0.8", "t3,typed,0.7", "t4,typed,0.6");
+    open("cases?rule=typed");
+    assertThat(page.locator("#cases .key")).hasCount(4);
+    press("j", "t1");
+
+    typeANoteAcross("**/v1/cases/*", () -> page.click("#found-case button:text-is('Take it')"));
+    assertThat(page.locator("#found-case h2 .key")).hasText("t1");
+    page.keyboard().press("Escape");
+    press("j", "t2");
+
+    typeANoteAcross("**/v1/cases/*", () -> page.keyboard().press("f"));
+    assertThat(page.locator("#found-case h2 .key")).hasText("t2");
+    page.keyboard().press("Escape");
+    press("j", "t3");
+
+    typeANoteAcross("**/v1/cases/*/history", () -> page.keyboard().press("f"));
+    assertThat(page.locator("#found-case h2 .key")).hasText("t4");
+    assertThat(page.locator("#cases .pill"))
+        .hasText(new String[] {"open", "fraud", "fraud", "open"});
+  }
+
+  /** Types half of it while the calls that the deed causes are held up, and the rest afterwards. */
+  private void typeANoteAcross(String calls, Runnable deed) {
+    List<Route> held = holdUp(calls);
+    deed.run();
+    page.waitForCondition(() -> !held.isEmpty());
+    BoundingBox box = page.locator("#found-case textarea").boundingBox();
+    page.mouse().click(box.x + box.width / 2, box.y + box.height / 2);
+    page.keyboard().type("a fake ");
+    release(calls, held);
+    page.keyboard().type("affair");
+    assertThat(page.locator("#found-case textarea")).hasValue("a fake affair");
+  }
+
+  private List<Route> holdUp(String calls) {
+    List<Route> held = new ArrayList<>();
+    page.route(calls, held::add);
+    return held;
+  }
+
+  private void release(String calls, List<Route> held) {
+    List.copyOf(held).forEach(Route::resume);
+    page.unroute(calls);
+    assertThat(page.locator("#cases-view [aria-busy]")).hasCount(0);
+  }
+
+  @Test
+  void aSentenceThatMissesItsFieldGivesNoVerdict() throws Exception {
+    pay("u1,strayed,0.9", "u2,strayed,0.8");
+    open("cases?rule=strayed");
+    assertThat(page.locator("#cases .key")).hasCount(2);
+    press("j", "u1");
+
+    page.keyboard().type("Called, a fake");
+    assertThat(page.locator("#found-case textarea")).hasValue("Called, a fake");
+
+    page.fill("#found-case [name=assignee]", "ana");
+    page.keyboard().press("Enter");
+    assertThat(page.locator("#found-case")).containsText("assigned it to ana");
+    page.keyboard().type("f");
+    assertThat(page.locator("#found-case [name=assignee]")).hasValue("anaf");
+    assertThat(page.locator("#cases .pill")).hasText(new String[] {"open", "open"});
+  }
+
+  @Test
+  void aCaseIsClosedAmongSeveralOnlyAsItWasSeenWhenItWasSelected() throws Exception {
+    pay("v1,skimmed,0.9", "v2,skimmed,0.8", "v3,skimmed,0.7", "v4,skimmed,0.6");
+    open("cases?rule=skimmed");
+    assertThat(page.locator("#cases .key")).hasCount(4);
+    press("j", "v1");
+    for (String key : List.of("v2", "v3")) {
+      cluster.run("cases", "comment", caseOf(key).get("id"), "This one is real.");
+    }
+
+    // The card of v2 is never shown, and that of v3 only after it was selected.
+    List<Route> held = holdUp("**/v1/cases/*/history");
+    page.keyboard().type("sjsjs");
+    page.waitForCondition(() -> held.size() == 2);
+    release("**/v1/cases/*/history", held);
+    press("j", "v4");
+    page.click("#cases-together button[value=false_alarm]");
+    assertThat(page.locator("#cases-problem p")).hasCount(2);
+    assertThat(page.locator("#cases .pill"))
+        .hasText(new String[] {"false alarm", "open", "open", "open"});
+
+    page.check("#cases-all");
+    page.click("#cases-together button[value=fraud]");
+    assertThat(page.locator("#cases .pill"))
+        .hasText(new String[] {"false alarm", "open", "fraud", "fraud"});
+  }
+
+  @Test
+  void aCommentThatOneTabSendsLeavesTheDraftOfAnother() throws Exception {
+    pay("w,other,0.9");
+    String place = "case?id=" + caseOf("w").get("id");
+    open(place);
+    page.fill("#one-case textarea", "half a thought");
+    Page first = page;
+    page = browser.newTab(cluster.processes().token());
+    open(place);
+    page.fill("#one-case textarea", "a whole one");
+    page.click("#one-case button:text-is('Comment')");
+    assertThat(page.locator("#one-case blockquote")).hasText("a whole one");
+    first.close();
+
+    page.reload();
+    assertThat(page.locator("#one-case textarea")).hasValue("half a thought");
   }
 
   @Test

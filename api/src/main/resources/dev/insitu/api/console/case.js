@@ -1,15 +1,16 @@
 // One case: its alerts, its history, and all that an analyst can do to it.
 
 import { address, callOnce, get, isPassing, me, patiently } from "./api.js";
+import { commentBox, releaseCommentBox } from "./comment-box.js";
 import { button, byId, html, link, show, span, table } from "./dom.js";
 import { widthOf } from "./events.js";
 import { fetchEvidence } from "./evidence.js";
 import { count, dateTime, percent } from "./format.js";
 import { onSubmit } from "./forms.js";
-import { load } from "./loading.js";
+import { load, setBusy } from "./loading.js";
 import { announce } from "./notices.js";
 import { severityOf } from "./records.js";
-import { offerToLiftBars, patch, pathOfCase, unconfirmed } from "./verdicts.js";
+import { offerToLiftBars, patch, pathOfCase } from "./verdicts.js";
 
 export const NOBODY = "nobody";
 
@@ -24,7 +25,7 @@ const OVERTAKEN = "Your change was made, but somebody has changed this case agai
 const judges = new WeakMap();
 
 /** Closes the open case that the card shows, as its button would. Resolves to whether it did, and the card must then show something anew. */
-export const judge = async (card, status) => !card.inert && Boolean(await judges.get(card)?.(status));
+export const judge = async (card, status) => !card.ariaBusy && Boolean(await judges.get(card)?.(status));
 
 export const casePage = {
   name: "case",
@@ -33,42 +34,22 @@ export const casePage = {
 
 export const statusOf = ({ status }) => status.replace("_", " ");
 
-/**
- * A comment's draft. It ends once the history shows that it was saved, even if no answer said so.
- * A tab keeps its own, and one that has none takes up the last that this user typed in this browser.
- */
-function draftOf(path, { id, opened_at }, history) {
-  const [textKey, sentKey] = [`comment/${id}/${opened_at}/${me.user}`, `sent comment/${id}`];
-  const stores = [sessionStorage, localStorage];
-  const draft = {
-    get: () => sessionStorage.getItem(textKey) ?? localStorage.getItem(textKey) ?? "",
-    set: (text) => stores.forEach((store) => (text ? store.setItem(textKey, text) : store.removeItem(textKey))),
-    noteSent: (comment) => sessionStorage.setItem(sentKey, JSON.stringify({ comment, edits: history.length })),
-    noteSaved(comment) {
-      stores.filter((store) => store.getItem(textKey)?.trim() === comment).forEach((store) => store.removeItem(textKey));
-      sessionStorage.removeItem(sentKey);
-      sessionStorage.removeItem(unconfirmed(path, { comment }));
-    },
-  };
-  const sent = JSON.parse(sessionStorage.getItem(sentKey));
-  if (sent && history.slice(sent.edits).some(({ by, comment }) => by === me.user && comment === sent.comment)) draft.noteSaved(sent.comment);
-  return draft;
-}
-
-export function showCase(card, id, onShown = () => {}, complaint = false) {
+/** `onKnown` gets each newer state of the case, and whether the card shows that state. */
+export function showCase(card, id, onKnown = () => {}, complaint = false) {
   const path = pathOfCase(id);
   const isInSight = () => card.dataset.id === String(id) && card.checkVisibility();
 
   /** Shows how the case stands after a change, or tells the outcome wherever the user has gone since. */
   async function conclude(one, trouble) {
     const wasInSight = isInSight();
-    if (wasInSight) await showCase(card, id, onShown, trouble);
-    else get(path).then(onShown, () => {});
+    if (wasInSight) await showCase(card, id, onKnown, trouble);
+    else get(path).then(onKnown, () => {});
     if (!wasInSight || (trouble && !isInSight())) {
       announce(link("case", { id }, `Case ${id} of ${one.key}`), trouble || "Your change was made.", Boolean(trouble));
     }
   }
 
+  if (card.dataset.id !== String(id)) releaseCommentBox(card);
   card.dataset.id = id;
   judges.delete(card);
   return load(card, async (isWanted, outdatedIf) => {
@@ -78,10 +59,11 @@ export function showCase(card, id, onShown = () => {}, complaint = false) {
       [get(address(`${path}/alerts`, { limit: ALERTS_A_PAGE })), historyOf(path), get("v1/lists")]);
     const offset = alerts.alerts[0]?.offset;
     const newest = offset === undefined ? undefined : await fetchEvidence(offset).catch(() => undefined);
-    onShown(one);
+    if (!isWanted()) return false;
+    onKnown(one, true);
     outdatedIf(async () => (await get(path)).etag !== one.etag);
-    const { area, close } = work(one, path, history, lists, complaint, { isInSight, conclude, onClosed: onShown });
-    if (isWanted()) judges.set(card, close);
+    const { area, close } = work(card, one, path, history, lists, complaint, { isInSight, conclude, onClosed: onKnown });
+    judges.set(card, close);
     const isWide = widthOf(card) >= TWO_COLUMNS;
     const evidence = newest && html("div", { class: "case-evidence" },
       html("h3", {}, `Its newest alert, of ${newest.alert.rule}: ${percent(newest.alert.probability)}`),
@@ -134,15 +116,14 @@ function deed(edit) {
     "comment" in edit && html("blockquote", {}, edit.comment));
 }
 
-function work(one, path, history, lists, complaint, { isInSight, conclude, onClosed }) {
-  const draft = draftOf(path, one, history);
-  const comment = html("textarea", { "aria-label": "Comment", placeholder: "A comment, by itself or with a verdict",
-    oninput: () => draft.set(comment.value) }, draft.get());
+function work(card, one, path, history, lists, complaint, { isInSight, conclude, onClosed }) {
+  const { box: comment, noteSent, noteSaved } = commentBox(card, path, one, history);
   const problem = html("div", { class: "problem", role: "alert" }, complaint);
 
   /** The task gives the case as it stands afterwards, which should have the wanted fields. Resolves to whether it has. */
   async function act(task, wanted = {}, onDone = () => conclude(one)) {
-    area.inert = true;
+    if (area.ariaBusy || card.ariaBusy) return false;
+    setBusy(area, true);
     try {
       const now = await task();
       const isOvertaken = Object.entries(wanted).some(([name, value]) => now[name] !== value);
@@ -151,7 +132,7 @@ function work(one, path, history, lists, complaint, { isInSight, conclude, onClo
       else onDone(now);
       return !isOvertaken;
     } catch (failure) {
-      area.inert = false;
+      setBusy(area, false);
       const trouble = `${isPassing(failure) ? "This was not confirmed, and is safe to repeat" : "Nothing was changed"}: ${failure.detail}.`;
       if (failure.status === 412) conclude(one, REFUSED);
       else if (isInSight() && area.isConnected) show(problem, trouble);
@@ -161,9 +142,9 @@ function work(one, path, history, lists, complaint, { isInSight, conclude, onClo
   const assign = (assignee) => act(() => patch(path, { assignee }, one.etag), { assignee });
   const withComment = (fields, etag, onDone) => act(async () => {
     const text = comment.value.trim() || undefined;
-    if (text) draft.noteSent(text);
+    if (text) noteSent(text);
     const now = await patch(path, { ...fields, comment: text }, etag);
-    if (text) draft.noteSaved(text);
+    if (text) noteSaved(text);
     return now;
   }, fields, onDone);
   const decide = (title, status) => button(title, () =>
@@ -194,7 +175,7 @@ function work(one, path, history, lists, complaint, { isInSight, conclude, onClo
     me.rights.includes("rules") && [html("h3", {}, "Put the key on a list"), html("p", { class: "actions" },
       lists.map(({ name }) => button(name, () => act(() => callOnce("PUT", `${path}/lists/${name}`)))),
       lists.length === 0 && link("lists", {}, "Create a list first"))]);
-  const close = (status) => one.status === "open" && !area.inert && withComment({ status }, one.etag, onClosed);
+  const close = (status) => one.status === "open" && withComment({ status }, one.etag, onClosed);
   return { area, close };
 }
 

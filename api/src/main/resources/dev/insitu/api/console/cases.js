@@ -2,6 +2,7 @@
 
 import { address, callOnce, get, isPassing, me } from "./api.js";
 import { NOBODY, judge, showCase, statusOf } from "./case.js";
+import { commentBoxIn } from "./comment-box.js";
 import { button, byId, go, html, link, remember, show, span } from "./dom.js";
 import { exportAll } from "./export.js";
 import { amount, count, dateTime, percent, some } from "./format.js";
@@ -21,6 +22,10 @@ const beside = byId("found-case");
 let filters;
 // By id, each case as its row shows it.
 let inRows = new Map();
+// By id, the tag of each case as the analyst has seen it: in the list at first, and then on its card.
+let seenTags = new Map();
+// By id, the seen tag that each ticked case had when it was ticked. Only that state may be closed.
+const tickedTags = new Map();
 // The place at which the next page begins, and what shows a case of this page.
 let following;
 let choose;
@@ -40,10 +45,12 @@ const QUEUE = {
     return Boolean(row) || following !== undefined;
   },
   toggle: () => byId("cases").querySelector("li:has([aria-current]) input")?.click(),
+  comment: () => commentBoxIn(beside)?.focus(),
+  /** It stays with a case that the analyst has begun to write about meanwhile. */
   async close(status) {
     const { id } = beside.dataset;
     if (!(await judge(beside, status)) || beside.dataset.id !== id) return;
-    if (!QUEUE.move(1)) showCase(beside, id, updateRow);
+    if (beside.querySelector("[name]:focus") || !QUEUE.move(1)) showCase(beside, id, updateRow);
   },
 };
 
@@ -113,6 +120,8 @@ async function results(asked, before, isWanted, outdatedIf) {
   const { cases, next } = await fetchPage(asked, before, isWanted);
   if (!isWanted()) return false;
   inRows = new Map(cases.map((one) => [one.id, one]));
+  seenTags = new Map(cases.map(({ id, etag }) => [id, etag]));
+  tickedTags.clear();
   following = next;
   outdatedIf(async () => hasChanged({ cases, next }, await fetchPage(asked, before, isWanted)));
   choose = (id) => {
@@ -148,14 +157,19 @@ function keepInSight(list) {
 }
 
 function showTicked() {
-  const chosen = ticked().length;
+  const ids = ticked().map(({ value }) => value);
+  for (const [id, etag] of seenTags) {
+    if (!ids.includes(String(id))) tickedTags.delete(id);
+    else if (!tickedTags.has(id)) tickedTags.set(id, etag);
+  }
+  const chosen = ids.length;
   byId("cases-all").checked = chosen > 0 && chosen === byId("cases").querySelectorAll("input:enabled").length;
   show(byId("cases-ticked"), chosen > 0 ? `Close ${amount(chosen)} as` : "Select all");
   for (const one of byId("cases-together").querySelectorAll("button")) one.disabled = chosen === 0;
 }
 
 async function closeTicked(status) {
-  const cases = [...inRows.values()].filter(({ id }) => ticked().some(({ value }) => value === String(id)));
+  const cases = [...tickedTags].map(([id, etag]) => ({ ...inRows.get(id), etag }));
   if (!confirm(`Close ${count(cases.length, "case")} as ${statusOf({ status })}?`)) return;
   byId("cases-together").inert = true;
   const left = await closeAll(cases, status, (now) => {
@@ -167,7 +181,8 @@ async function closeTicked(status) {
   const tell = byId("cases").checkVisibility() ? (...line) => byId("cases-problem").append(html("p", {}, line[0], " ", line[1])) : announce;
   show(byId("cases-problem"));
   for (const { id, key, problem } of left) {
-    const why = problem.status === 412 ? "it has changed since it was listed, so look at it first" : problem.detail;
+    if (problem.status === 412) byId("cases").querySelector(`input[value="${id}"]:checked`)?.click();
+    const why = problem.status === 412 ? "it has changed since you saw it, so look at it first" : problem.detail;
     tell(link("case", { id }, `Case ${id} of ${key}`), `${isPassing(problem) ? "may still be open" : "was not closed"}: ${why}.`, true);
   }
 }
@@ -181,11 +196,12 @@ const cells = (one) => [
 ];
 
 /** A changed case keeps its place, so that the next one stays under the pointer. */
-function updateRow(one) {
+function updateRow(one, isSeen = false) {
   const row = byId("cases").querySelector(`[data-offset="${one.id}"]`);
   if (row) {
     show(row, cells(one));
     inRows.set(one.id, one);
+    if (isSeen) seenTags.set(one.id, one.etag);
     const box = row.previousElementSibling ?? {};
     box.disabled = one.status !== "open";
     box.checked &&= !box.disabled;

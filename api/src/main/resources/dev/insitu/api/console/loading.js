@@ -26,13 +26,26 @@ export async function load(holder, task) {
   });
   if (!isWanted()) return;
   setBusy(holder, false);
+  const field = holder.querySelector("[name]:focus");
   holder.replaceChildren(...html("div", {}, content).childNodes);
+  if (field) handOverTyping(field, holder.querySelector(`[name="${field.name}"]`));
   if (isOutdated) noteWhenOutdated(holder, task, isWanted, isOutdated);
 }
 
-function setBusy(holder, isBusy) {
-  holder.ariaBusy = isBusy || null;
-  holder.inert = isBusy;
+/**
+ * A busy part can't be used. Where letters are also commands, as `data-keeps-fields` says, its fields still take text:
+ * one that lost or refused the focus would leave the rest of a sentence to those commands.
+ */
+export function setBusy(part, isBusy) {
+  part.ariaBusy = isBusy || null;
+  for (const frozen of part.closest("[data-keeps-fields]") ? part.querySelectorAll("a, button") : [part]) frozen.inert = isBusy;
+}
+
+function handOverTyping(field, heir) {
+  if (!heir) return;
+  if (field.matches("input") && field.value !== field.defaultValue) heir.value = field.value;
+  heir.focus({ preventScroll: true });
+  if (heir.value === field.value) heir.setSelectionRange(field.selectionStart, field.selectionEnd);
 }
 
 /** What a person is reading stays put, so it gets a notice and is not replaced. */

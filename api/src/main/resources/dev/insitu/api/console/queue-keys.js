@@ -12,14 +12,18 @@ const KEYS = [
 
 const isTyping = ({ target }) => target.matches("textarea, select, input:not([type=checkbox])");
 
-/** Gives the legend. A key that is held down moves on, but judges only once. */
+/**
+ * Gives the legend. A key that is held down moves on, but judges only once.
+ * Any other letter is text that has missed its box, so it and all that follows go there.
+ */
 export function listenToKeys(queue, rights, isInSight) {
   const allowed = KEYS.filter(([, , , right]) => !right || rights.includes(right));
   addEventListener("keydown", (event) => {
     if (!isInSight() || event.ctrlKey || event.metaKey || event.altKey) return;
     if (isTyping(event)) return void (event.key === "Escape" && event.target.blur());
     const [, , act, right] = allowed.find(([key]) => key === event.key) ?? [];
-    if (!act || (right && event.repeat)) return;
+    if (!act) return void (/^[\p{L}\p{N}]$/u.test(event.key) && queue.comment());
+    if (right && event.repeat) return;
     event.preventDefault();
     act(queue);
   });
