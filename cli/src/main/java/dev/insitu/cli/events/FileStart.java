@@ -47,10 +47,8 @@ record FileStart(
       try {
         if (!rows.advance()) {
           return false;
-        } else if (rows.hasTime()) {
-          rows.timeMs();
         }
-        rows.appendCells(new StringBuilder(), true);
+        rows.check();
         return true;
       } catch (TraceException.BadRow bad) {
         // It is set aside when the file is read.

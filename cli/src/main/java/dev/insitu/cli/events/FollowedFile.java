@@ -65,9 +65,10 @@ final class FollowedFile implements Closeable {
       hasGrown = true;
       settled = false;
     } else if (!settled && !isDue() && System.nanoTime() - changedNanos >= settle.toNanos()) {
+      boolean isDue = unfinished || (open != null && open.readPart().showsChangeWithoutStamp());
       close();
       settled = true;
-      readStamp = unfinished ? "" : stamp;
+      readStamp = isDue ? "" : stamp;
     }
   }
 
@@ -94,7 +95,7 @@ final class FollowedFile implements Closeable {
    * Null if there is nothing new. After a failure, {@link #close} or {@link #giveUp} must follow.
    */
   @Nullable Parcel read(OpenFile.Reading reading, Ledger ledger) throws IOException {
-    if (open != null && open.bytes().wasOverwritten()) {
+    if (open != null && (open.bytes().wasOverwritten() || open.readPart().showsChange(stamp))) {
       close();
       return null;
     }
@@ -113,7 +114,7 @@ final class FollowedFile implements Closeable {
     if (file.bytes().wasOverwritten()) {
       close();
     } else if (file.isAtEnd()) {
-      readStamp = stamp;
+      readStamp = file.readPart().isIntactAt(stamp) ? stamp : "";
       unfinished = file.isUnfinished();
       if (!(hasGrown || file.bytes().hasRoomLeft()) || !file.canReadOn()) {
         close();

@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Reads a followed file in parcels, from where it or any file with the same lines was left. */
@@ -32,6 +33,7 @@ final class OpenFile implements Closeable {
   private final Reading reading;
   private final boolean complete;
   private final WrittenBytes bytes;
+  private final ReadPart readPart;
   private final EventFile rows;
   private final LineLog.Writer log;
   private final boolean behind;
@@ -63,7 +65,9 @@ final class OpenFile implements Closeable {
     }
   }
 
-  private OpenFile(Source source, Resumption.Point point, Ledger ledger) throws IOException {
+  private OpenFile(
+      Source source, String stamp, List<WrittenBytes> passes, Resumption.Point point, Ledger ledger)
+      throws IOException {
     channel = source.channel();
     reading = source.reading();
     complete = source.complete();
@@ -72,6 +76,10 @@ final class OpenFile implements Closeable {
     retried = point.retried();
     bookmark = point.from();
     bytes = new WrittenBytes(channel, complete);
+    readPart =
+        new ReadPart(
+            Stream.concat(passes.stream(), Stream.of(bytes)).map(it -> it.checksum).toList(),
+            stamp);
     rows = source.read(bytes, reading.notes());
     ids = reading.maker().idsForAFile();
     log = ledger.linesOf(bookmark).writerAfter(point.loggedLines());
@@ -92,6 +100,7 @@ final class OpenFile implements Closeable {
     FileChannel channel = FileChannel.open(path);
     OpenFile file = null;
     try {
+      Stamp.requireSameFile(path, stamp);
       long soundBytes = Lines.soundBytes(new WrittenBytes(channel, complete));
       file = resume(new Source(path, channel, reading, complete, soundBytes), stamp, ledger);
       return file;
@@ -114,7 +123,7 @@ final class OpenFile implements Closeable {
     Resumption.Point point =
         new Resumption(source.path(), stamp, top, ledger)
             .find(source.complete(), source.reading().notes());
-    OpenFile file = point == null ? null : new OpenFile(source, point, ledger);
+    OpenFile file = point == null ? null : new OpenFile(source, stamp, passes, point, ledger);
     for (WrittenBytes pass : passes) {
       if (pass.wasOverwritten()) {
         return null;
@@ -144,6 +153,10 @@ final class OpenFile implements Closeable {
 
   WrittenBytes bytes() {
     return bytes;
+  }
+
+  ReadPart readPart() {
+    return readPart;
   }
 
   boolean leavesOutColumns() {
@@ -183,7 +196,7 @@ final class OpenFile implements Closeable {
       atEnd = true;
       return null;
     }
-    boolean whole = atEnd && !isUnfinished();
+    boolean whole = atEnd && !isUnfinished() && readPart.isIntactAt(stamp);
     bookmark =
         bookmarkAt(
             bookmark.place(),

@@ -17,6 +17,8 @@ final class Overlap {
     DIFFERENT
   }
 
+  private static final int COMPARED_ROWS = 1_000;
+
   final Bookmark bookmark;
   private final LineLog log;
   Kind kind = Kind.SHORTER;
@@ -60,6 +62,27 @@ final class Overlap {
         return unended;
       }
     }
+  }
+
+  /** Whether most lines from the bookmark's first good row on are still in their places. */
+  boolean keepsMostRows(EventFile top) throws IOException {
+    if (bookmark.startLine() == 0) {
+      return false;
+    }
+    long from = bookmark.startLine() - 1;
+    long until = Math.min(bookmark.loggedLines(), from + COMPARED_ROWS);
+    Lines text = top.linesFromHeader();
+    text.skipTo(top.titleLines() + from);
+    long kept = 0;
+    for (long line = from; line < until; line++) {
+      String present = text.nextSoundText();
+      if (present == null) {
+        break;
+      }
+      long difference = log.fingerprintOf(line) ^ Fingerprints.of(present);
+      kept += difference == 0 || ~difference == 0 ? 1 : 0;
+    }
+    return 2 * kept > Math.max(0, until - from);
   }
 
   private void compare(long fingerprint) throws IOException {

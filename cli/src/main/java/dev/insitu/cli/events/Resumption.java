@@ -108,18 +108,12 @@ final class Resumption {
       if (changed.get().kind == Kind.SHORTER && !complete) {
         return null;
       } else if (changed.get().bookmark.body() == null || hasRowWithoutTime()) {
-        throw new IllegalArgumentException(
-            ("%s has changed within the %,d lines that were read already, and its site can't tell"
-                    + " which rows it has; put those that are new or mended in a file of their own")
-                .formatted(path, changed.get().bookmark.place().lines()));
+        throw changedWithin(changed.get().bookmark);
       }
     }
-    Optional<Overlap> copied = furthest(it -> hasStart(it.bookmark));
     if (!start.timed() && start.fingerprint() != 0) {
-      if (own.isEmpty() && copied.isPresent()) {
-        notes.accept(
-            "warning: %s begins as the earlier %s did, but rows without times are new in each file"
-                .formatted(path, copied.get().bookmark.name()));
+      if (own.isEmpty()) {
+        checkThatItIsNew(notes);
       }
       return after(own, own, Optional.empty());
     }
@@ -130,6 +124,33 @@ final class Resumption {
               .formatted(path, known.get().lines, known.get().bookmark.name()));
     }
     return after(known, own, cutFrom(known));
+  }
+
+  private IllegalArgumentException changedWithin(Bookmark read) {
+    return new IllegalArgumentException(
+        ("%s has changed within the %,d lines that were read already, and its site can't tell"
+                + " which rows it has; put those that are new or mended in a file of their own")
+            .formatted(path, read.place().lines()));
+  }
+
+  /**
+   * All rows of a file without times are about to be saved. Its first may just have been mended.
+   */
+  private void checkThatItIsNew(Consumer<String> notes) throws IOException {
+    Optional<Bookmark> like = Optional.empty();
+    for (Overlap earlier : overlaps) {
+      boolean keepsRows = !hasStart(earlier.bookmark) && earlier.keepsMostRows(top.open());
+      if (keepsRows && isOwn(earlier.bookmark)) {
+        throw changedWithin(earlier.bookmark);
+      } else if (keepsRows || hasStart(earlier.bookmark)) {
+        like = Optional.of(earlier.bookmark);
+      }
+    }
+    like.ifPresent(
+        it ->
+            notes.accept(
+                "warning: %s begins as the earlier %s did, but rows without times are new in each file"
+                    .formatted(path, it.name())));
   }
 
   private boolean hasRowWithoutTime() throws IOException {

@@ -1,5 +1,8 @@
 package dev.insitu.cli.events;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.attribute.BasicFileAttributes;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +26,18 @@ final class Stamp {
         + " "
         + attributes.fileKey()
         + (knowsBirth ? "@" + attributes.creationTime().to(TimeUnit.MICROSECONDS) : "");
+  }
+
+  /** A name that was listed a while ago may since have gone to another file, as by a rotation. */
+  static void requireSameFile(Path file, String listed) throws IOException {
+    String present =
+        of(
+            file,
+            Files.readAttributes(file, BasicFileAttributes.class),
+            Files.readAttributes(file.resolveSibling("."), BasicFileAttributes.class));
+    if (!placeIn(present).equals(placeIn(listed))) {
+      throw new NoSuchFileException(file.toString());
+    }
   }
 
   static String placeIn(String stamp) {

@@ -25,8 +25,9 @@ final class WrittenBytes extends InputStream {
 
   private long position;
   private long holeEnd;
+  final ReadChecksum checksum;
 
-  /** If these change, the file was written anew in place. */
+  /** If these change, the file was written anew in place, and what follows them is no sequel. */
   private final ByteBuffer lastBytes = ByteBuffer.allocate(COMPARED_BYTES).limit(0);
 
   /**
@@ -36,6 +37,7 @@ final class WrittenBytes extends InputStream {
   WrittenBytes(FileChannel channel, boolean complete) throws IOException {
     this.channel = channel;
     this.complete = complete;
+    checksum = new ReadChecksum(channel);
     ByteBuffer mark = bytesAt(0, Integer.BYTES).clear();
     compressed = mark.getShort(0) == GZIP_MARK;
     unitBytes = mark.getInt(0) == UTF_32LE_MARK ? 4 : mark.getShort(0) == UTF_16LE_MARK ? 2 : 1;
@@ -65,6 +67,7 @@ final class WrittenBytes extends InputStream {
       return -1;
     }
     position += count;
+    checksum.add(into, offset, count);
     int kept = Math.min(count, COMPARED_BYTES);
     lastBytes.position(Math.max(0, lastBytes.limit() + kept - COMPARED_BYTES));
     lastBytes.compact().put(into, offset + count - kept, kept).flip();

@@ -30,7 +30,7 @@ final class CsvTable implements Table {
 
   private final Lines lines;
   private final CsvLayout layout;
-  private final CsvReader.CsvReaderBuilder parser;
+  private final List<String> title = new ArrayList<>();
   private final boolean hasHeader;
   private final List<@Nullable String> headerCells;
   private final List<String> header = new ArrayList<>();
@@ -45,6 +45,8 @@ final class CsvTable implements Table {
   private int[] positions = {};
   private @Nullable String headerFlaw;
   private List<Label> labels = List.of();
+  private boolean padded;
+  private CsvReader.CsvReaderBuilder parser;
   private long headerLine;
 
   private boolean hasOtherColumns;
@@ -58,10 +60,11 @@ final class CsvTable implements Table {
     this.layout = layout;
     this.form = form;
     this.expected = expected;
+    this.padded = layout.padded();
     this.parser = layout.reader();
     this.hasHeader = form.columns().isEmpty();
-    for (long title = 1; title < layout.headerLine(); title++) {
-      lines.next();
+    while (title.size() < layout.headerLine() - 1) {
+      title.add(Objects.requireNonNullElse(lines.nextText(), ""));
     }
     if (hasHeader && !read()) {
       throw new TraceException(lines.source(), 1, "it is empty, and has no header");
@@ -138,6 +141,16 @@ final class CsvTable implements Table {
     return header;
   }
 
+  @Override
+  public List<String> latestHeader() {
+    return names;
+  }
+
+  @Override
+  public List<String> title() {
+    return title;
+  }
+
   /** Passes over the empty rows that a spreadsheet leaves, and over further headers. */
   @Override
   public boolean advance() {
@@ -174,6 +187,8 @@ final class CsvTable implements Table {
         mayBeHeader(written) && (cells.equals(headerCells) || (hasHeader && namesMostColumns()));
     if (isHeader) {
       readBy(new ArrayList<>(cells));
+      padded = hasHeader ? CsvLayout.isPadded(cells) : padded;
+      parser = new CsvLayout(layout.separator(), line, padded).reader();
     }
     return isHeader;
   }
@@ -199,8 +214,10 @@ final class CsvTable implements Table {
 
   @Override
   public void forEachValue(BiConsumer<String, String> action) {
+    // No other row has a say in what identifies this one.
+    boolean strips = hasHeader ? padded : CsvLayout.isPadded(cells);
     for (Label label : labels) {
-      action.accept(label.text(), Objects.requireNonNullElse(cellAt(label.position()), ""));
+      action.accept(label.text(), Objects.requireNonNullElse(cellAt(label.position(), strips), ""));
     }
   }
 
@@ -228,12 +245,12 @@ final class CsvTable implements Table {
 
   @Override
   public @Nullable String cell(int position) {
-    return position < 0 ? null : cellAt(positions[position]);
+    return position < 0 ? null : cellAt(positions[position], padded);
   }
 
-  private @Nullable String cellAt(int position) {
+  private @Nullable String cellAt(int position, boolean strips) {
     String cell = position < 0 ? null : cells.get(position);
-    if (cell == null || cell.isEmpty() || !layout.padded()) {
+    if (cell == null || cell.isEmpty() || !strips) {
       return cell;
     }
     return cell.isBlank() ? null : cell.strip();

@@ -12,10 +12,12 @@ import java.io.IOException;
 import java.io.Reader;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -40,11 +42,14 @@ public final class EventFile implements Closeable {
   private final int siteField;
   private final int[] valueFields;
   private final int[] namedColumns;
-  private final List<String> leftOut;
+  private final List<String> expected = new ArrayList<>();
+  private final Set<String> leftOut = new HashSet<>();
   private final List<TextDoubts> doubts;
   private final Map<String, String> sites = new HashMap<>();
   private UnaryOperator<String> edit = cell -> cell;
-  private boolean hasReadRow;
+
+  /** The line of the last header under which a row was read. */
+  private long usedHeaderLine = -1;
 
   /**
    * @param source names the text in messages
@@ -61,7 +66,7 @@ public final class EventFile implements Closeable {
     this(new Lines(source, text, false), stream, others, FileForm.of(times), notes);
   }
 
-  private EventFile(
+  EventFile(
       Lines lines, Schema stream, List<String> others, FileForm form, Consumer<String> notes) {
     this.source = lines.source();
     this.lines = lines;
@@ -73,14 +78,13 @@ public final class EventFile implements Closeable {
     this.values = new RowReader(stream);
     this.doubts = columns.stream().map(column -> new TextDoubts()).toList();
     boolean hasEvents = !form.timeColumns().isEmpty();
-    List<String> expected = new ArrayList<>(hasEvents ? List.of("site") : List.of());
+    expected.addAll(hasEvents ? List.of("site") : List.of());
     columns.forEach(column -> expected.add(column.name()));
     expected.addAll(others);
     expected.addAll(form.timeColumns().stream().filter(it -> !expected.contains(it)).toList());
     table = Table.of(lines, form, expected, notes);
     List<String> header = table.header();
-    leftOut = header.stream().filter(name -> !expected.contains(name)).toList();
-    expected.stream().filter(column -> !has(column)).forEach(this::checkLookalikesOf);
+    List<String> unknown = takeUnknownColumns();
     columns.stream().filter(Schema.Column::isRequired).forEach(it -> require(it.name()));
     if (!form.timeColumns().equals(List.of("time"))) {
       form.timeColumns().forEach(this::require);
@@ -92,7 +96,9 @@ public final class EventFile implements Closeable {
         IntStream.range(0, columns.size())
             .filter(column -> column == 0 || has(columns.get(column).name()))
             .toArray();
-    noteLayout();
+    TitleCheck.refuseRows(source, table, stream, form);
+    noteTitle();
+    noteLeftOut(unknown);
   }
 
   /** It closes the lines, also if it fails. */
@@ -106,8 +112,19 @@ public final class EventFile implements Closeable {
     }
   }
 
-  private void checkLookalikesOf(String column) {
-    for (String name : leftOut) {
+  /** Checks and gives the names in the latest header that no earlier one has left out. */
+  private List<String> takeUnknownColumns() {
+    List<String> unknown =
+        table.latestHeader().stream()
+            .filter(name -> !expected.contains(name) && !leftOut.contains(name))
+            .toList();
+    leftOut.addAll(unknown);
+    expected.stream().filter(it -> !has(it)).forEach(it -> checkLookalikes(unknown, it));
+    return unknown;
+  }
+
+  private void checkLookalikes(List<String> unknown, String column) {
+    for (String name : unknown) {
       if (isMeantFor(name, column)) {
         throw badHeader(misnamed(name, column));
       }
@@ -144,16 +161,21 @@ public final class EventFile implements Closeable {
             ? "the file begins with zero bytes, as when it is truncated under its writer, and "
             : "";
     return new TraceException(
-        source, table.layout().headerLine(), cause + header + " has " + complaint);
+        source,
+        Math.max(table.layout().headerLine(), table.headerLine()),
+        cause + header + " has " + complaint);
   }
 
-  private void noteLayout() {
+  private void noteTitle() {
     if (table.layout().headerLine() > 1) {
       notes.accept(
           "%s: the header is on line %d, and the lines above it are left out"
               .formatted(source, table.layout().headerLine()));
     }
-    List<String> named = leftOut.stream().filter(name -> !name.isEmpty()).toList();
+  }
+
+  private void noteLeftOut(List<String> unknown) {
+    List<String> named = unknown.stream().filter(name -> !name.isEmpty()).toList();
     if (!named.isEmpty()) {
       notes.accept(
           "left out, as the %s has no such columns: %s"
@@ -189,10 +211,13 @@ public final class EventFile implements Closeable {
   public boolean advance() {
     edit = cell -> cell;
     boolean found = table.advance();
-    if (found && !hasReadRow && timeFields.length > 0 && timeFields[0] < 0) {
-      refuseTimesUnderAnotherName();
+    if (found && table.headerLine() != usedHeaderLine) {
+      usedHeaderLine = table.headerLine();
+      noteLeftOut(takeUnknownColumns());
+      if (timeFields.length > 0 && timeFields[0] < 0) {
+        refuseTimesUnderAnotherName();
+      }
     }
-    hasReadRow = true;
     return found;
   }
 
@@ -245,10 +270,10 @@ public final class EventFile implements Closeable {
 
   /** Dating all events by their arrival would squeeze days into one window. */
   private void refuseTimesUnderAnotherName() {
-    List<String> header = table.header();
-    for (int i = 0; i < header.size(); i++) {
-      if (leftOut.contains(header.get(i)) && TimeColumn.seemsTime(header.get(i), table.field(i))) {
-        throw badHeader(misnamed(header.get(i), "time"));
+    for (String name : table.latestHeader()) {
+      if (leftOut.contains(name)
+          && TimeColumn.seemsTime(name, table.field(table.header().indexOf(name)))) {
+        throw badHeader(misnamed(name, "time"));
       }
     }
   }
@@ -357,6 +382,14 @@ public final class EventFile implements Closeable {
     return new Event(timeMs, site(), valuesOf(cells()));
   }
 
+  /** Throws the row's mistake, if its time or its values have one. */
+  public void check() {
+    if (timeFields.length > 0 && hasTime()) {
+      timeMs();
+    }
+    values();
+  }
+
   /** The row's values alone, in the order of the columns. */
   List<Value> values() {
     return valuesOf(cells());
@@ -397,7 +430,7 @@ public final class EventFile implements Closeable {
   /** Ends a line of CSV with the row's values as a site takes them, each after a comma. */
   public void appendCells(StringBuilder line, boolean checked) {
     @Nullable String[] cells = cells();
-    if (checked) {
+    if (checked || hasSurrogate(cells)) {
       valuesOf(cells);
     }
     for (int column : namedColumns) {
@@ -408,6 +441,18 @@ public final class EventFile implements Closeable {
       }
     }
     line.append('\n');
+  }
+
+  /** A site could not find half of a pair, since UTF-8 has no way to send it. */
+  private static boolean hasSurrogate(@Nullable String[] cells) {
+    for (String cell : cells) {
+      for (int i = 0; cell != null && i < cell.length(); i++) {
+        if (Character.isSurrogate(cell.charAt(i))) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   public Lines lines() {

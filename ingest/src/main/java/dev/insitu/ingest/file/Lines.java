@@ -26,6 +26,10 @@ public final class Lines implements Closeable {
   private static final int LONGEST_LINE = 1 << 20;
   private static final int BUFFER_SIZE = 16 << 10;
   private static final long CHECKSUM_FACTOR = 0x9E3779B97F4A7C15L;
+
+  /** What a sector reads as until it is written. It joins the start of a row to another's end. */
+  private static final String HOLE = "\0".repeat(512);
+
   private static final byte[] GZIP_MARK = {0x1f, (byte) 0x8b};
 
   /**
@@ -307,6 +311,9 @@ public final class Lines implements Closeable {
   }
 
   private Line end(String line, String lineBreak) {
+    if (flaw == null && line.contains(HOLE)) {
+      flaw = "the line has a block of zero bytes, as where a part of the file is not written yet";
+    }
     Place start = newest;
     long checksum = followed ? (start.checksum() + line.hashCode() + 1) * CHECKSUM_FACTOR : 0;
     newest = new Place(start.lines() + 1, checksum);

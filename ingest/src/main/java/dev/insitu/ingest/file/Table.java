@@ -22,13 +22,23 @@ interface Table {
             || (form.columns().isEmpty() && start.stripLeading().startsWith("{"));
     return isJson
         ? new JsonTable(lines, form, expected, notes)
-        : new CsvTable(lines, CsvLayout.of(start, form, expected), form, expected);
+        : new CsvTable(lines, CsvLayout.of(lines.source(), start, form, expected), form, expected);
   }
 
   CsvLayout layout();
 
   /** The names of the columns, with the expected ones in their expected spelling. */
   List<String> header();
+
+  /** The same for the header by which the row is read. */
+  default List<String> latestHeader() {
+    return header();
+  }
+
+  /** The lines above the header. */
+  default List<String> title() {
+    return List.of();
+  }
 
   /** Moves to the next row, if there is one. */
   boolean advance();

@@ -20,7 +20,10 @@ final class TextDoubts {
   private static final Set<String> WORDS_FOR_MISSING =
       Set.of("null", "\\n", "n/a", "#n/a", "nan", "-");
 
-  /** A column with more different texts holds names, whose slips show among the first. */
+  /** With a full stop after it. */
+  private static final int LONGEST_WORD_FOR_MISSING = 5;
+
+  /** Only so many different texts are held against each other. Each is looked at by itself. */
   private static final int MOST_TEXTS = 10_000;
 
   // After so many rows, the same goes for a column with more than a few.
@@ -43,24 +46,42 @@ final class TextDoubts {
 
   /** The rest of a sentence about this text, at most once. */
   Optional<String> check(String text) {
-    if (done || (++checked > MOST_ROWS_OF_NAMES && texts.size() > FEW_TEXTS) || !texts.add(text)) {
+    if (done) {
       return Optional.empty();
     }
-    Optional<String> doubt = doubtOf(text);
-    done = doubt.isPresent() || texts.size() == MOST_TEXTS;
-    if (done) {
-      texts.clear();
-      byFolded.clear();
-      byLastDigits.clear();
-    }
+    boolean compares =
+        texts.size() < MOST_TEXTS && (++checked <= MOST_ROWS_OF_NAMES || texts.size() <= FEW_TEXTS);
+    Optional<String> doubt =
+        (compares ? texts.add(text) : !isPlain(text)) ? doubtOf(text, compares) : Optional.empty();
+    done = doubt.isPresent();
     return doubt;
   }
 
-  private Optional<String> doubtOf(String text) {
+  /** Spares most texts a closer look. */
+  private static boolean isPlain(String text) {
+    if (text.isEmpty() || text.startsWith(" ") || text.endsWith(" ") || text.contains("E+")) {
+      return false;
+    }
+    boolean mayMeanMissing = text.length() <= LONGEST_WORD_FOR_MISSING;
+    for (int i = 0; i < text.length(); i++) {
+      char next = text.charAt(i);
+      if (next < ' ' || next > '~') {
+        return false;
+      }
+      mayMeanMissing &= !Character.isDigit(next);
+    }
+    return !mayMeanMissing;
+  }
+
+  /**
+   * @param compares whether to hold it against the column's other texts too
+   */
+  private Optional<String> doubtOf(String text, boolean compares) {
     String plain = Normalizer.normalize(text, Normalizer.Form.NFKC);
     Matcher invisible = INVISIBLE.matcher(plain);
     String visible = invisible.replaceAll("");
-    String folded = visible.toLowerCase(Locale.ROOT).replaceFirst("\\.$", "");
+    String lower = visible.toLowerCase(Locale.ROOT);
+    String folded = lower.endsWith(".") ? lower.substring(0, lower.length() - 1) : lower;
     if (text.isEmpty()) {
       return Optional.of("is an empty text, as it is quoted; a missing value has no quotes");
     } else if (!plain.equals(plain.strip())) {
@@ -73,6 +94,8 @@ final class TextDoubts {
       return Optional.of("is read as a text; only an empty cell is a missing value");
     } else if (ROUNDED_DIGITS.matcher(text).matches()) {
       return Optional.of("looks like digits that a spreadsheet has rounded, so keys may merge");
+    } else if (!compares) {
+      return Optional.empty();
     }
     return Optional.ofNullable(byFolded.putIfAbsent(folded, text))
         .map(other -> "and " + BadValue.quote(other) + " look alike, but are different texts")
