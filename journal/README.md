@@ -114,6 +114,8 @@ One file for each key decision: the problem, the options with their numbers, and
 One file for each bug: how it showed, its cause, the fix, its test and its cost. A file also says what is left of its bug.
 
 **Lost data**
+- [Rows above a header passed for a title](rows-above-a-header.md)
+- [A follower missed changes to what it had read](change-above-the-last-kilobyte.md)
 - [A source skipped records when Kafka used offsets again](kafka-source-skips-records.md)
 - [A fast wall clock made a site drop its events](fast-wall-clock.md)
 - [Two histories of one log](two-logs.md)
@@ -512,6 +514,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A long upload overwrote the changes that were confirmed meanwhile](upload-over-later-changes.md)
 
 **The console**
+- [Sending a comment lost another tab's draft](comment-draft-of-another-tab.md)
+- [Closing several cases went over a colleague's unseen note](bulk-close-over-a-note.md)
+- [Typing a note closed cases with wrong verdicts](note-closed-cases.md)
 - [A verdict covered a revision that nobody had seen](verdict-on-an-unseen-revision.md)
 - [A rule's cost was far too low after a small edit](cost-after-an-edit.md)
 - [Two quick reloads, or a copy of a tab, ended a sign-in](reload-ended-a-sign-in.md)
@@ -534,6 +539,12 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A verdict covered an alert that nobody saw](console-unseen-alert.md)
 
 **Users' files**
+- [Warnings stopped after 10,000 texts, and after the first header](warnings-that-stopped.md)
+- [Half of a surrogate pair was saved as a question mark](half-a-surrogate-pair.md)
+- [The first row decided whether the others were repeats](first-row-decided-ids.md)
+- [A file without a header was split at its decimal commas](two-separators-fit.md)
+- [Mending the first row of a file without times saved it again](mended-first-row.md)
+- [A rotation while the site was away doubled rows without times](rotation-during-a-wait.md)
 - [A copy of a followed file was saved again](copy-of-a-followed-file.md)
 - [An export with a new title was saved again](export-with-a-new-title.md)
 - [A file that was sent again had its rows doubled](file-sent-again.md)
