@@ -539,6 +539,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A verdict covered an alert that nobody saw](console-unseen-alert.md)
 
 **Users' files**
+- [A long row that was written in parts was set aside](long-row-written-in-parts.md)
+- [A sender never got past a batch that took over 8 s to upload](batch-too-large-for-its-line.md)
 - [Warnings stopped after 10,000 texts, and after the first header](warnings-that-stopped.md)
 - [Half of a surrogate pair was saved as a question mark](half-a-surrogate-pair.md)
 - [The first row decided whether the others were repeats](first-row-decided-ids.md)

@@ -49,6 +49,10 @@ final class ModelSite implements AutoCloseable {
   volatile int heldUpRows;
 
   private final Map<String, byte[]> heldUp = new HashMap<>();
+
+  /** As on a slow line, a larger batch gets no answer. */
+  volatile int mostBytesInTime = Integer.MAX_VALUE;
+
   volatile String streamName = "calls";
 
   /** It begins to lose its answers once it has so many events. */
@@ -111,6 +115,11 @@ final class ModelSite implements AutoCloseable {
   }
 
   private synchronized void answer(HttpExchange exchange) throws IOException {
+    String length = exchange.getRequestHeaders().getFirst("Content-Length");
+    if (length != null && Integer.parseInt(length) > mostBytesInTime) {
+      exchange.getRequestBody().readAllBytes();
+      return;
+    }
     Map<String, Object> answer =
         exchange.getRequestMethod().equals("POST")
             ? save(

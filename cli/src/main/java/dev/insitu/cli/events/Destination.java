@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.ingest.RowId;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,7 +33,7 @@ final class Destination {
   void send(List<Row> rows) throws IOException, InterruptedException {
     mostRows = Integer.MAX_VALUE;
     for (int done = 0; done < rows.size(); ) {
-      int count = Math.min(rows.size() - done, mostRows);
+      int count = Math.min(sites.limitOf(site).rowsOf(rows.subList(done, rows.size())), mostRows);
       done += settle(rows.subList(done, done + count)) ? count : 0;
     }
   }
@@ -65,8 +66,11 @@ final class Destination {
     String key = UUID.randomUUID().toString();
     for (boolean skips = !listener.mayStop(); ; skips = true) {
       try {
-        report(batch, sites.post(site, body, key, skips));
-        return true;
+        Optional<JsonNode> receipt = postInTime(batch, body, key, skips);
+        if (receipt.isPresent()) {
+          report(batch, receipt.get());
+        }
+        return receipt.isPresent();
       } catch (Nodes.Overloaded tooCostly) {
         mostRows = Shipment.partSize(tooCostly, batch);
         return false;
@@ -92,6 +96,24 @@ final class Destination {
         }
         listener.stopIfDue(batch.get(blamed), refusal);
       }
+    }
+  }
+
+  /** Empty if the site is there, but its line is too slow for so large a batch. */
+  private Optional<JsonNode> postInTime(List<Row> batch, String body, String key, boolean skips)
+      throws IOException, InterruptedException {
+    long startNanos = System.nanoTime();
+    try {
+      JsonNode receipt = sites.post(site, body, key, skips);
+      sites.limitOf(site).onSaved(batch, Duration.ofNanos(System.nanoTime() - startNanos));
+      return Optional.of(receipt);
+    } catch (IOException failure) {
+      if (!BatchLimit.mayBeTooLarge(batch, failure)) {
+        throw failure;
+      }
+      sites.confirm(site);
+      sites.limitOf(site).onTooLarge(batch);
+      return Optional.empty();
     }
   }
 

@@ -23,6 +23,7 @@ final class Sites {
   /** Names each site's last receipt, so that a site which has lost that batch notices. */
   private final Map<Nodes, String> seen = new HashMap<>();
 
+  private final Map<String, BatchLimit> limits = new HashMap<>();
   private final Set<String> takingIds = new HashSet<>();
   private String lastToSave = "";
 
@@ -53,6 +54,10 @@ final class Sites {
       members.put(name, nodes);
     }
     return nodes;
+  }
+
+  BatchLimit limitOf(String site) {
+    return limits.computeIfAbsent(site, any -> new BatchLimit());
   }
 
   /** Refuses a name that is not the site's, or a token that may not save there. */

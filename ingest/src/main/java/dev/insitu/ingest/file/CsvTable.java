@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * were joined have several headers, and each row is read by the nearest one above it.
  */
 final class CsvTable implements Table {
-  // A quote must be closed within so many characters. In a growing file, later rows wait for that.
+  // A quote must be closed within so many characters. In a growing file, lines that would be whole
+  // rows without it wait only for the second number.
   private static final int LONGEST_ROW = 300_000;
   private static final int LONGEST_AWAITED_ROW = 4_000;
 
@@ -298,7 +299,9 @@ final class CsvTable implements Table {
     boolean open = hasOddQuotes(written);
     while (open && row.length() < LONGEST_ROW) {
       Lines.Line next = lines.next();
-      if (next == null && lines.isGrowing() && row.length() < LONGEST_AWAITED_ROW) {
+      if (next == null
+          && lines.isGrowing()
+          && (row.length() < LONGEST_AWAITED_ROW || !areMostlyRows(more))) {
         more.add(0, first);
         lines.giveBack(more);
         return false;
@@ -320,6 +323,12 @@ final class CsvTable implements Table {
       }
     }
     return true;
+  }
+
+  private boolean areMostlyRows(List<Lines.Line> following) {
+    long rows =
+        following.stream().filter(it -> split(it.text()) && cells.size() == names.size()).count();
+    return 2 * rows > following.size();
   }
 
   private static boolean hasOddQuotes(String text) {
