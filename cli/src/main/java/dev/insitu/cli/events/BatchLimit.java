@@ -12,6 +12,7 @@ import java.util.List;
 final class BatchLimit {
   private static final long LEAST_CHARACTERS = 8 << 10;
   private static final int SHRINKING = 4;
+  private static final long ID_CHARACTERS = 33;
 
   /** A batch of twice the size would still be well within a call's limit. */
   private static final Duration QUICK = Duration.ofSeconds(1);
@@ -31,7 +32,7 @@ final class BatchLimit {
   }
 
   private static long sizeOf(Row row) {
-    return (long) row.id().length() + row.text().length();
+    return ID_CHARACTERS + row.text().length();
   }
 
   /** Whether smaller batches might get through where this one did not. */
