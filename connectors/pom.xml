@@ -41,6 +41,18 @@
     </dependency>
     <!-- Registries give Protobuf's schemas as text, which protobuf-java can't parse. -->
     <dependency>
+      <groupId>com.google.api.grpc</groupId>
+      <artifactId>proto-google-common-protos</artifactId>
+      <version>2.59.2</version>
+      <exclusions>
+        <!-- The protocol's module names its version. -->
+        <exclusion>
+          <groupId>com.google.protobuf</groupId>
+          <artifactId>protobuf-java</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
       <groupId>com.squareup.wire</groupId>
       <artifactId>wire-schema-jvm</artifactId>
       <version>6.4.7</version>

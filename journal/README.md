@@ -396,6 +396,10 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Two forced members each founded a log](two-forced-founders.md)
 
 **Connectors**
+- [A second late schema lost its records to dead letters](second-late-schema.md)
+- [Valid Avro and Protobuf records were dead letters](valid-records-were-dead-letters.md)
+- [Protobuf values were changed or made missing in silence](protobuf-values-changed.md)
+- [A record whose time was nested, or over a week old, was dated now](time-in-a-nested-field.md)
 - [A broker that spoke TLS ended the nodes that did not](broker-with-tls-ended-nodes.md)
 - [A short fault of the temporary folder stopped a source for good](codec-that-failed-once.md)
 - [Connectors created the topics that they lacked](connectors-created-topics.md)

@@ -2,13 +2,16 @@ package dev.insitu.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.insitu.connectors.registry.SchemaRegistry;
 import dev.insitu.connectors.registry.UnreadableValue;
 import dev.insitu.ingest.BadBatch;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
+import dev.insitu.ingest.RecordJson;
 import dev.insitu.ingest.RowNotes;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -104,12 +107,18 @@ record PartitionBatch(
           deadLetters.add(new DeadLetter(record, MAY_BE_SAVED));
         } else {
           RowNotes.Builder own = new RowNotes.Builder(intake);
-          byte[] json = RecordValue.unwrap(value, intake.stream(), frames);
-          size = Math.max(size, json.length);
+          RecordJson json = RecordValue.unwrap(value, intake.stream(), frames);
+          size = Math.max(size, json.json().length);
           events.addAll(
               BatchFormat.decodeRecord(json, intake.withUntimedMs(untimedMs), own, extras::add));
           notes.addAll(taken + 1, own);
         }
+      } catch (SchemaRegistry.SchemaIsLate late) {
+        if (taken > 0) {
+          break;
+        }
+        askAhead(fetched, intake, frames);
+        throw late;
       } catch (BadBatch | UnreadableValue bad) {
         extras.subList(before, extras.size()).clear();
         deadLetters.add(new DeadLetter(record, Objects.requireNonNull(bad.getMessage())));
@@ -124,6 +133,22 @@ record PartitionBatch(
         deadLetters,
         extras,
         bytes);
+  }
+
+  private static void askAhead(
+      List<ConsumerRecord<byte[], byte[]>> fetched, Intake intake, RecordValue.Frames frames) {
+    Set<ByteBuffer> asked = new HashSet<>();
+    for (ConsumerRecord<byte[], byte[]> record : fetched) {
+      byte[] value = record.value() == null ? new byte[0] : record.value();
+      ByteBuffer frame = ByteBuffer.wrap(value, 0, Math.min(value.length, RecordValue.FRAME_BYTES));
+      try {
+        if (asked.size() < SchemaRegistry.MOST_ASKED_AHEAD && asked.add(frame)) {
+          RecordValue.unwrap(value, intake.stream(), frames);
+        }
+      } catch (SchemaRegistry.SchemaIsLate | UnreadableValue whenItsTurnComes) {
+        // Only the question counts.
+      }
+    }
   }
 
   /** The names of the fields that the stream has no column for. */

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
 import dev.insitu.connectors.registry.UnreadableValue;
+import dev.insitu.ingest.RecordJson;
 import dev.insitu.rules.Schema;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -29,7 +30,7 @@ import java.util.regex.Pattern;
 /** Takes the JSON of a record out of what Schema Registry and Kafka Connect wrap it in. */
 final class RecordValue {
   /** A zero, and the id of the schema. */
-  private static final int FRAME_BYTES = 5;
+  static final int FRAME_BYTES = 5;
 
   private static final int START_BYTES = 32;
   private static final int MOST_DECIMAL_BYTES = 64;
@@ -51,26 +52,28 @@ final class RecordValue {
   /** Reads what follows a frame. */
   interface Frames {
     /** For a source without a registry. */
-    Frames PLAIN = (schemaId, body) -> body;
+    Frames PLAIN = (schemaId, body) -> RecordJson.withoutSchema(body);
 
-    byte[] jsonOf(int schemaId, byte[] body) throws UnreadableValue;
+    RecordJson jsonOf(int schemaId, byte[] body) throws UnreadableValue;
   }
 
   private RecordValue() {}
 
-  static byte[] unwrap(byte[] value, Schema stream, Frames frames) throws UnreadableValue {
-    byte[] json = value;
+  static RecordJson unwrap(byte[] value, Schema stream, Frames frames) throws UnreadableValue {
+    RecordJson json = RecordJson.withoutSchema(value);
     if (value.length >= FRAME_BYTES && value[0] == 0) {
       json =
           frames.jsonOf(
               ByteBuffer.wrap(value).getInt(1),
               Arrays.copyOfRange(value, FRAME_BYTES, value.length));
-      if (!begins(json, OBJECT)) {
+      if (!begins(json.json(), OBJECT)) {
         throw new UnreadableValue(
             "the record has a Schema Registry frame but no JSON object; for Avro and Protobuf, give the source a registry");
       }
     }
-    return beginsWithEnvelope(json, stream) ? payloadsOf(json) : json;
+    return beginsWithEnvelope(json.json(), stream)
+        ? RecordJson.withoutSchema(payloadsOf(json.json()))
+        : json;
   }
 
   /** An envelope has just the fields "schema" and "payload", which can't be an event's columns. */

@@ -70,9 +70,20 @@ public enum BatchFormat {
       Intake intake,
       RowNotes.Builder notes,
       Consumer<Map<String, CharSequence>> leftOut) {
+    return decodeRecord(RecordJson.withoutSchema(value), intake, notes, leftOut);
+  }
+
+  /** The same for a value that may have had a schema. */
+  public static List<Event> decodeRecord(
+      RecordJson value,
+      Intake intake,
+      RowNotes.Builder notes,
+      Consumer<Map<String, CharSequence>> leftOut) {
     return build(
-        new EventBuilder(intake, value, notes),
-        events -> new JsonDecoder(events).decodeRecord(text(value, intake), leftOut));
+        new EventBuilder(intake, value.json(), notes),
+        events ->
+            new JsonDecoder(events)
+                .decodeRecord(text(value.json(), intake), value.timestamps(), leftOut));
   }
 
   private static List<Event> build(EventBuilder events, Consumer<EventBuilder> decoder) {

@@ -5,6 +5,7 @@ import dev.insitu.protocol.codec.PackedEvents;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -105,19 +106,52 @@ final class EventBuilder {
     return intake.form().renamed().getOrDefault(field, field);
   }
 
-  /** Refuses a field that is meant for a column, or a time, for which the event has no value. */
-  void checkIsExtra(String name, CharSequence json) {
+  /** Refuses a field that is meant for a column for which the event has no value. */
+  void checkIsExtra(String name) {
     for (int column = 0; column < columns.size(); column++) {
       if (!row.isGiven(column) && ColumnNames.isSameWords(name, columns.get(column).name())) {
         throw unknown(name);
       }
     }
-    if (!timed
-        && (ColumnNames.meansTime(name) || RecordTimes.isFarFrom(name, json, intake.untimedMs()))) {
-      throw bad(
-          "the record has %s but no 'time'; in the source's \"rename\", make it \"time\", or \"\" to date the event by the record's timestamp"
-              .formatted(BadValue.quote(name)));
+  }
+
+  /** Dating an event by its record would misdate one whose own time is among the other fields. */
+  void checkThatNoneIsItsTime(
+      Map<String, CharSequence> extra, List<RecordJson.Timestamp> timestamps) {
+    if (timed) {
+      return;
     }
+    long recordMs = intake.untimedMs();
+    extra.forEach(
+        (name, json) -> {
+          if (ColumnNames.meansTime(name)) {
+            throw timeElsewhere(List.of(name));
+          }
+          RecordTimes.pathOfFarTime(name, json, recordMs)
+              .ifPresent(
+                  path -> {
+                    throw timeElsewhere(path);
+                  });
+        });
+    for (RecordJson.Timestamp timestamp : timestamps) {
+      // A producer that must fill the field writes 0 for no time.
+      if (extra.containsKey(nameOf(timestamp.path().get(0)))
+          && timestamp.ms() != 0
+          && RecordTimes.areFarApart(timestamp.ms(), recordMs)) {
+        throw timeElsewhere(timestamp.path());
+      }
+    }
+  }
+
+  private BadBatch timeElsewhere(List<String> path) {
+    String remedy =
+        path.size() == 1
+            ? "in the source's \"rename\", make it \"time\", or \"\""
+            : "send it as 'time', or in the source's \"rename\" make %s \"\""
+                .formatted(BadValue.quote(path.get(0)));
+    return bad(
+        "the record has %s but no 'time'; %s to date the event by the record's timestamp"
+            .formatted(BadValue.quote(String.join(".", path)), remedy));
   }
 
   private BadBatch unknown(String name) {

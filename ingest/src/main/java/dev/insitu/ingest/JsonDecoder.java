@@ -142,15 +142,19 @@ final class JsonDecoder {
   }
 
   /** Reads objects in any layout, and leaves out the fields that are no columns. */
-  void decodeRecord(String text, Consumer<Map<String, CharSequence>> leftOut) {
+  void decodeRecord(
+      String text,
+      List<RecordJson.Timestamp> timestamps,
+      Consumer<Map<String, CharSequence>> leftOut) {
     try (JsonParser json = JsonCells.FACTORY.createParser(text)) {
       while (json.nextToken() != null) {
         events.moveTo(json.currentTokenLocation().getLineNr());
         if (json.currentToken() != JsonToken.START_OBJECT) {
           throw events.bad("each event must be one JSON object");
         }
-        Map<String, CharSequence> extra = readKnownFields(json, text);
-        extra.forEach(events::checkIsExtra);
+        Map<String, CharSequence> extra = readKnownFields(json, text, timestamps);
+        extra.keySet().forEach(events::checkIsExtra);
+        events.checkThatNoneIsItsTime(extra, timestamps);
         events.endEvent();
         leftOut.accept(extra);
       }
@@ -160,8 +164,8 @@ final class JsonDecoder {
   }
 
   /** Returns the other fields. */
-  private Map<String, CharSequence> readKnownFields(JsonParser json, String text)
-      throws IOException {
+  private Map<String, CharSequence> readKnownFields(
+      JsonParser json, String text, List<RecordJson.Timestamp> timestamps) throws IOException {
     Map<String, CharSequence> extra = new LinkedHashMap<>();
     while (json.nextToken() == JsonToken.FIELD_NAME) {
       String name = events.nameOf(json.currentName());
@@ -171,7 +175,12 @@ final class JsonDecoder {
       } else if (column == EventBuilder.UNKNOWN) {
         extra.put(name, skipValue(json, text));
       } else if (column == EventBuilder.TIME) {
-        if (json.nextToken() != JsonToken.VALUE_NULL) {
+        List<String> path = List.of(json.currentName());
+        JsonToken value = json.nextToken();
+        if (value == JsonToken.VALUE_NUMBER_INT
+            && timestamps.stream().anyMatch(it -> it.path().equals(path))) {
+          events.setTime(json.getLongValue());
+        } else if (value != JsonToken.VALUE_NULL) {
           readTime(json, RecordTimes::inMs);
         }
       } else {

@@ -1,12 +1,19 @@
 package dev.insitu.ingest;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
 import dev.insitu.protocol.clock.Time;
+import java.io.IOException;
 import java.time.DateTimeException;
 import java.time.OffsetDateTime;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** The times in a topic's records, whose producers write for other readers too. */
 final class RecordTimes {
@@ -45,13 +52,40 @@ final class RecordTimes {
     return Time.looksLikeEpochSeconds(number) ? TimeUnit.SECONDS.toMillis(number) : number;
   }
 
-  /** Whether a field holds a time that is not known to lie within a minute of the given one. */
-  static boolean isFarFrom(String name, CharSequence json, long timeMs) {
+  static boolean areFarApart(long oneMs, long otherMs) {
+    return oneMs < otherMs - NEAR_MS || oneMs > otherMs + NEAR_MS;
+  }
+
+  /** Where a field holds a time, at any depth, that is not known to lie near the given one. */
+  static Optional<List<String>> pathOfFarTime(String name, CharSequence json, long timeMs) {
+    if (json.charAt(0) != '{' && json.charAt(0) != '[') {
+      return isFarFrom(name, json, timeMs) ? Optional.of(List.of(name)) : Optional.empty();
+    }
+    try (JsonParser nested = JsonCells.FACTORY.createParser(json.toString())) {
+      for (JsonToken token; (token = nested.nextToken()) != null; ) {
+        if (token.isScalarValue()) {
+          String text = nested.getText();
+          String inner = Objects.requireNonNullElse(nested.currentName(), name);
+          if (isFarFrom(inner, token.isNumeric() ? text : '"' + text + '"', timeMs)) {
+            return Optional.of(
+                Stream.concat(
+                        Stream.of(name), RecordJson.pathOf(nested.getParsingContext()).stream())
+                    .toList());
+          }
+        }
+      }
+      return Optional.empty();
+    } catch (IOException malformed) {
+      throw new BadValue(JsonCells.explain(malformed));
+    }
+  }
+
+  private static boolean isFarFrom(String name, CharSequence json, long timeMs) {
     Matcher date = DATE_AND_TIME.matcher(json);
     if (date.matches()) {
       long instantMs =
           instantMs(date.group(1)).orElseGet(() -> instantMs(date.group(1) + "Z").orElse(0));
-      return Math.abs(instantMs - timeMs) > NEAR_MS;
+      return areFarApart(instantMs, timeMs);
     }
     Matcher epoch = EPOCH.matcher(json);
     if (!epoch.matches()) {

@@ -2,7 +2,6 @@ package dev.insitu.connectors.registry;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.core.JsonGenerator;
 import java.io.EOFException;
 import java.io.IOException;
 import java.math.BigDecimal;
@@ -14,8 +13,10 @@ import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.time.format.DateTimeFormatter;
 import java.util.Collection;
+import java.util.UUID;
 import org.apache.avro.LogicalType;
 import org.apache.avro.LogicalTypes;
+import org.apache.avro.NameValidator;
 import org.apache.avro.Schema;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DecoderFactory;
@@ -31,13 +32,14 @@ final class AvroValues implements SchemaRegistry.Transcoder {
   private final Schema schema;
 
   AvroValues(String text, Collection<String> referenced) {
-    Schema.Parser parser = new Schema.Parser().setValidateDefaults(false);
+    Schema.Parser parser =
+        new Schema.Parser(NameValidator.NO_VALIDATION).setValidateDefaults(false);
     referenced.forEach(parser::parse);
     schema = parser.parse(text);
   }
 
   @Override
-  public void write(byte[] value, JsonGenerator json) throws IOException {
+  public void write(byte[] value, RecordWriter json) throws IOException {
     BinaryDecoder in = DecoderFactory.get().binaryDecoder(value, null);
     write(schema, in, value.length, json);
     if (!in.isEnd()) {
@@ -45,7 +47,7 @@ final class AvroValues implements SchemaRegistry.Transcoder {
     }
   }
 
-  private static void write(Schema type, BinaryDecoder in, int mostBytes, JsonGenerator json)
+  private static void write(Schema type, BinaryDecoder in, int mostBytes, RecordWriter json)
       throws IOException {
     switch (type.getType()) {
       case RECORD -> {
@@ -87,14 +89,14 @@ final class AvroValues implements SchemaRegistry.Transcoder {
     }
   }
 
-  private static void write(@Nullable LogicalType meaning, long number, JsonGenerator json)
+  private static void write(@Nullable LogicalType meaning, long number, RecordWriter json)
       throws IOException {
     String name = meaning == null ? "" : meaning.getName();
     long timeMs =
         Math.floorDiv(
             number, name.endsWith("-micros") ? 1_000 : name.endsWith("-nanos") ? 1_000_000 : 1);
     if (name.startsWith("timestamp-")) {
-      json.writeNumber(timeMs);
+      json.writeTimestamp(timeMs);
     } else if (name.startsWith("local-timestamp-")) {
       json.writeString(
           DateTimeFormatter.ISO_LOCAL_DATE_TIME.format(
@@ -106,10 +108,13 @@ final class AvroValues implements SchemaRegistry.Transcoder {
     }
   }
 
-  private static void write(@Nullable LogicalType meaning, byte[] bytes, JsonGenerator json)
+  private static void write(@Nullable LogicalType meaning, byte[] bytes, RecordWriter json)
       throws IOException {
     if (meaning instanceof LogicalTypes.Decimal decimal && bytes.length <= MOST_DECIMAL_BYTES) {
       json.writeNumber(new BigDecimal(new BigInteger(bytes), decimal.getScale()));
+    } else if (meaning instanceof LogicalTypes.Uuid) {
+      ByteBuffer halves = ByteBuffer.wrap(bytes);
+      json.writeString(new UUID(halves.getLong(), halves.getLong()).toString());
     } else {
       json.writeBinary(bytes);
     }

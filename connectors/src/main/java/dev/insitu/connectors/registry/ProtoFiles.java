@@ -11,6 +11,14 @@ import com.google.protobuf.DurationProto;
 import com.google.protobuf.StructProto;
 import com.google.protobuf.TimestampProto;
 import com.google.protobuf.WrappersProto;
+import com.google.type.CalendarPeriodProto;
+import com.google.type.DateProto;
+import com.google.type.DateTimeProto;
+import com.google.type.DayOfWeekProto;
+import com.google.type.DecimalProto;
+import com.google.type.MoneyProto;
+import com.google.type.MonthProto;
+import com.google.type.TimeOfDayProto;
 import com.squareup.wire.Syntax;
 import com.squareup.wire.schema.Field;
 import com.squareup.wire.schema.Location;
@@ -31,13 +39,22 @@ import java.util.Set;
 
 /** Makes descriptors of .proto files, with as much as it takes to read their messages. */
 final class ProtoFiles {
+  /** A registry has these built in, so no schema refers to them. */
   private static final List<FileDescriptor> WELL_KNOWN =
       List.of(
           TimestampProto.getDescriptor(),
           DurationProto.getDescriptor(),
           WrappersProto.getDescriptor(),
           StructProto.getDescriptor(),
-          AnyProto.getDescriptor());
+          AnyProto.getDescriptor(),
+          CalendarPeriodProto.getDescriptor(),
+          DayOfWeekProto.getDescriptor(),
+          MonthProto.getDescriptor(),
+          DateProto.getDescriptor(),
+          DateTimeProto.getDescriptor(),
+          DecimalProto.getDescriptor(),
+          MoneyProto.getDescriptor(),
+          TimeOfDayProto.getDescriptor());
 
   private static final Set<String> SCALARS =
       Set.of(
@@ -92,6 +109,11 @@ final class ProtoFiles {
   /** The types that maps need come last, since a record names its type by position. */
   private static DescriptorProto.Builder message(MessageElement parsed, boolean isProto3) {
     DescriptorProto.Builder message = DescriptorProto.newBuilder().setName(parsed.getName());
+    // A registry writes a generated class's maps as lists of such messages.
+    if (parsed.getOptions().stream()
+        .anyMatch(it -> it.getName().equals("map_entry") && "true".equals(it.getValue()))) {
+      message.getOptionsBuilder().setMapEntry(true);
+    }
     for (TypeElement type : parsed.getNestedTypes()) {
       if (type instanceof MessageElement nested) {
         message.addNestedType(message(nested, isProto3));

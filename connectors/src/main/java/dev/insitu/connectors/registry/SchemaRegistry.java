@@ -8,6 +8,7 @@ import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.insitu.host.config.HttpEndpoint;
+import dev.insitu.ingest.RecordJson;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -49,10 +50,8 @@ public final class SchemaRegistry {
    */
   private static final int NO_SUCH_SCHEMA = 40403;
 
-  /** A copy of the registry may not have a new schema yet. */
-  private static final long UNKNOWN_PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
-
-  private static final long RUN_ENDS_NANOS = Duration.ofMinutes(1).toNanos();
+  /** See {@link SchemaIsLate}. */
+  public static final int MOST_ASKED_AHEAD = 1_000;
 
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final JsonFactory WRITERS =
@@ -62,20 +61,28 @@ public final class SchemaRegistry {
 
   /** Writes one value as a JSON object. */
   interface Transcoder {
-    void write(byte[] value, JsonGenerator json) throws IOException;
+    void write(byte[] value, RecordWriter json) throws IOException;
+  }
+
+  /**
+   * The registry denies an id, but may have it in a moment. Producers of rubbish have many ids, so
+   * the caller should now ask for those of the next records too. Their times then run together.
+   */
+  public static final class SchemaIsLate extends UncheckedIOException {
+    private SchemaIsLate(IOException cause) {
+      super(cause);
+    }
   }
 
   private interface Reader {
-    byte[] jsonOf(byte[] value) throws UnreadableValue;
+    RecordJson jsonOf(byte[] value) throws UnreadableValue;
   }
 
   private final HttpEndpoint endpoint;
   private final HttpClient http;
   private final Map<Integer, Reader> readers = new HashMap<>();
 
-  // The present run of ids that the registry does not know.
-  private long firstUnknownNanos;
-  private long lastUnknownNanos = System.nanoTime() - RUN_ENDS_NANOS - 1;
+  private final UnknownSchemas unknown = new UnknownSchemas();
 
   public SchemaRegistry(HttpEndpoint endpoint, Optional<SSLContext> tls) {
     this.endpoint = endpoint;
@@ -88,18 +95,14 @@ public final class SchemaRegistry {
    *
    * @throws UncheckedIOException if the registry can't tell now
    */
-  public byte[] jsonOf(int schemaId, byte[] value) throws UnreadableValue {
+  public RecordJson jsonOf(int schemaId, byte[] value) throws UnreadableValue {
     Reader reader = readers.get(schemaId);
     if (reader == null) {
       try {
         reader = fetch(schemaId);
       } catch (IOException failure) {
         throw new UncheckedIOException(
-            new IOException(
-                "the schema registry at %s: %s"
-                    .formatted(
-                        endpoint,
-                        Objects.requireNonNullElse(failure.getMessage(), "it can't be reached"))));
+            explain(Objects.requireNonNullElse(failure.getMessage(), "it can't be reached")));
       }
       if (readers.size() == MOST_KEPT) {
         readers.clear();
@@ -114,7 +117,7 @@ public final class SchemaRegistry {
     Map<String, String> referenced = new LinkedHashMap<>();
     String type = schema.path("schemaType").asText("AVRO");
     if (type.equals("JSON")) {
-      return value -> value;
+      return RecordJson::withoutSchema;
     }
     addReferences(schema, referenced, new HashSet<>());
     String text = schema.get("schema").asText();
@@ -134,19 +137,19 @@ public final class SchemaRegistry {
     }
   }
 
-  /** Producers of rubbish have many ids, so only the first unknown one of a run is waited for. */
   private JsonNode schemaWith(int id) throws IOException, UnreadableValue {
     long nowNanos = System.nanoTime();
     JsonNode answer = get("/schemas/ids/" + id);
     if (answer.has("schema")) {
       return answer;
+    } else if (unknown.isLost(id, nowNanos)) {
+      throw new UnreadableValue("the registry has no schema " + id);
     }
-    firstUnknownNanos = nowNanos - lastUnknownNanos > RUN_ENDS_NANOS ? nowNanos : firstUnknownNanos;
-    lastUnknownNanos = nowNanos;
-    if (nowNanos - firstUnknownNanos < UNKNOWN_PATIENCE_NANOS) {
-      throw new IOException("it does not have the schema %d yet".formatted(id));
-    }
-    throw new UnreadableValue("the registry has no schema " + id);
+    throw new SchemaIsLate(explain("it does not have the schema %d yet".formatted(id)));
+  }
+
+  private IOException explain(String failure) {
+    return new IOException("the schema registry at %s: %s".formatted(endpoint, failure));
   }
 
   /** Each comes after those that it refers to. */
@@ -201,7 +204,7 @@ public final class SchemaRegistry {
     }
   }
 
-  private static byte[] transcode(Transcoder transcoder, byte[] value, int id)
+  private static RecordJson transcode(Transcoder transcoder, byte[] value, int id)
       throws UnreadableValue {
     ByteArrayOutputStream bytes =
         new ByteArrayOutputStream(2 * value.length + 64) {
@@ -214,13 +217,15 @@ public final class SchemaRegistry {
             super.write(more, from, length);
           }
         };
-    try (JsonGenerator json = WRITERS.createGenerator(bytes)) {
-      transcoder.write(value, json.enable(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN));
+    try (RecordWriter json = new RecordWriter(WRITERS.createGenerator(bytes))) {
+      json.enable(JsonGenerator.Feature.WRITE_BIGDECIMAL_AS_PLAIN);
+      transcoder.write(value, json);
+      json.flush();
+      return new RecordJson(bytes.toByteArray(), json.timestamps);
     } catch (IOException | RuntimeException malformed) {
       throw new UnreadableValue(
           "the value does not fit its schema %d: %s".formatted(id, shortened(malformed)));
     }
-    return bytes.toByteArray();
   }
 
   private static String shortened(Throwable failure) {

@@ -121,7 +121,7 @@ class SchemaRegistryTest {
   void readsProtobufWithTheDefaultsThatAProducerLeavesOut() throws Exception {
     assertThat(read(2, protobufCall()))
         .isEqualTo(
-            "{'service':18446744073709551615,'caller':'+38','duration':0,'time':1799000000123,'limit':0,'kind':'SMS','land':{},'hops':[]}");
+            "{'service':18446744073709551615,'caller':'+38','duration':0,'time':1799000000123,'limit':0,'kind':'SMS','hops':[]}");
     assertThat(read(2, new byte[] {0, 10, 1, 'a'})).isEqualTo("{'name':'a'}");
   }
 
@@ -151,7 +151,7 @@ class SchemaRegistryTest {
         value[at++] = (byte) (random.nextBoolean() ? 0xfe : random.nextInt());
       }
       try {
-        assertThat(JSON.readTree(registry.jsonOf(1 + i % 2, value)).isObject()).isTrue();
+        assertThat(JSON.readTree(registry.jsonOf(1 + i % 2, value).json()).isObject()).isTrue();
       } catch (UnreadableValue expected) {
         unreadable++;
       }
@@ -231,7 +231,7 @@ class SchemaRegistryTest {
   }
 
   private String read(int id, byte[] value) throws UnreadableValue {
-    return new String(registry.jsonOf(id, value), UTF_8).replace('"', '\'');
+    return new String(registry.jsonOf(id, value).json(), UTF_8).replace('"', '\'');
   }
 
   private SchemaRegistry at(String user, String path) {
