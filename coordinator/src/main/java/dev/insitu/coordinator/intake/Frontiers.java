@@ -17,6 +17,7 @@ import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Request;
+import dev.insitu.protocol.proto.ListHead;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -196,9 +197,27 @@ public final class Frontiers {
         && stream.heard
         && isUpToDate(stream)
         && ageOf(new Debt(site, new Member(lane, rule.id())))
-            >= (unopened ? IF_ASKED : 1) * PATIENCE_MS) {
+            >= (unopened ? patienceToOpenMs(context, site) : PATIENCE_MS)) {
       dispatcher.leaveOut(lane, rule, site);
     }
+  }
+
+  /**
+   * No site opens a lane without its lists, and a long one takes minutes to fetch. While a list is
+   * new, all sites are fetching it, so leaving some out would gain nothing.
+   */
+  private long patienceToOpenMs(EvaluationContext context, SiteId site) {
+    long usualMs = IF_ASKED * PATIENCE_MS;
+    for (String list : context.lane().lists()) {
+      ListHead head = alertLog.lists().head(list);
+      long filledMs = head.hasFilledMs() ? head.getFilledMs() : head.getVersion().getChangedMs();
+      if (head.getVersion().getNumber() > 0
+          && context.nowMs() - filledMs > usualMs
+          && alertLog.lists().heldBy(site.name(), list).getNumber() == 0) {
+        return topology.beatMs() / 2;
+      }
+    }
+    return usualMs;
   }
 
   /** A verdict has waited for the site's answer to a pull or a lookup since this instant. */

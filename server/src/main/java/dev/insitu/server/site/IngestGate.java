@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,8 +32,16 @@ final class IngestGate {
   /** New rules may fill the memory up to this share of the budget. The rest is for new events. */
   private static final double FOR_RULES = 0.85;
 
+  /** The indexes may take one part in so many of the budget. The rest is read from the disk. */
+  private static final int INDEX_PARTS = 2;
+
+  // And so much less for so long, once the heap has been found full.
+  private static final int SCARCE_INDEX_PARTS = 16;
+  private static final long SCARCE_MS = 600_000;
+
   private final Site site;
   private final long budgetBytes;
+  private final BooleanSupplier heapIsFull;
   private final Counter refusals;
   private final Counter ruleSeconds;
   private final Set<String> measuredRules = new HashSet<>();
@@ -40,9 +49,13 @@ final class IngestGate {
   private long refused;
   private volatile boolean nearlyFull;
   private volatile List<String> waitingRules = List.of();
-  private boolean full;
+  private volatile boolean full;
+  private long scarceUntilMs = Long.MIN_VALUE;
 
-  IngestGate(Site site, long budgetBytes, NodeMetrics metrics) {
+  /** A heap that is measured as full counts as such, whatever the site has counted. */
+  IngestGate(Site site, long budgetBytes, BooleanSupplier heapIsFull, NodeMetrics metrics) {
+    this.heapIsFull = heapIsFull;
+    site.limitIndexes(budgetBytes / INDEX_PARTS);
     this.site = site;
     this.budgetBytes = budgetBytes;
     refusals =
@@ -66,14 +79,18 @@ final class IngestGate {
         () -> Math.round(site.admission().pushLimit()));
   }
 
-  void poll() {
+  void poll(long nowMs) {
     if (catalogVersion != site.catalog().version()) {
       catalogVersion = site.catalog().version();
       Set<String> held = site.rules().names();
       measuredRules.stream().filter(name -> !held.contains(name)).forEach(ruleSeconds::remove);
       measuredRules.retainAll(held);
     }
-    long heldBytes = site.heldBytes() + site.shelvedBytes();
+    boolean isMeasuredFull = heapIsFull.getAsBoolean();
+    // Refusing does not stop what the other members accept, or a replay.
+    scarceUntilMs = isMeasuredFull ? nowMs + SCARCE_MS : scarceUntilMs;
+    site.limitIndexes(budgetBytes / (nowMs < scarceUntilMs ? SCARCE_INDEX_PARTS : INDEX_PARTS));
+    long heldBytes = isMeasuredFull ? Long.MAX_VALUE : site.heldBytes() + site.shelvedBytes();
     nearlyFull = heldBytes > budgetBytes;
     full = heldBytes > budgetBytes * (1 + RESERVE);
     site.admission().setRoomForRules(heldBytes < budgetBytes * FOR_RULES);
@@ -96,7 +113,8 @@ final class IngestGate {
   /** Any thread may ask. */
   Optional<String> warning() {
     return nearlyFull
-        ? Optional.of("its memory is full, so it refuses all but light sources")
+        ? Optional.of(
+            "its memory is full, so it refuses all" + (full ? " batches" : " but light sources"))
         : Optional.of(waitingRules)
             .filter(rules -> !rules.isEmpty())
             .map(rules -> "it has no memory to start the rules " + String.join(", ", rules));

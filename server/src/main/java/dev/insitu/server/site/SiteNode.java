@@ -93,9 +93,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   /** Enough for the last full table of ids, which so needs no wait for the disk. */
   private static final long ID_PAGES_BYTES = 4 << 20;
 
-  /** And how much for the indexes. What they need beyond that is read from the disk. */
-  private static final long INDEX_BYTES = CACHE_BUDGET_BYTES / 2;
-
   /** How long one poll may spend on indexing after a replay, when no client is waiting. */
   private static final long CATCH_UP_MS = 200;
 
@@ -130,6 +127,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   private final SaveQueue saves;
   private final SenderWitnesses senders;
   private final IngestGate gate;
+  private final LackedLists lackedLists;
   private final TooOldRows tooOldRows;
   private final SkippedRows skippedRows;
   private final CatalogQuestions catalogQuestions;
@@ -169,7 +167,6 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
             LateMoves.ifAsked(
                 entry -> runtime.appends().watch(runtime.log().appendAsLeader(entry)),
                 runtime.core()));
-    site.limitIndexes(INDEX_BYTES);
     listPages = ScratchPages.mapped(config.data().resolve("scratch-lists"), LIST_PAGES_BYTES);
     listEdits = new SpillingStore(config.data().resolve("scratch-edits"), LIST_EDITS_BYTES);
     site.keepListsOn(listPages, listEdits);
@@ -219,7 +216,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         "Beats that it said were over half a second late",
         site::overdueBeats);
     skippedRows = new SkippedRows(metrics.registry());
-    gate = new IngestGate(site, CACHE_BUDGET_BYTES, metrics);
+    gate = new IngestGate(site, CACHE_BUDGET_BYTES, runtime.heap()::isFull, metrics);
+    lackedLists = new LackedLists(runtime.monotonicMs());
     tooOldRows = new TooOldRows(metrics, runtime::monotonicMs);
     metrics.coreGauge(
         "insitu_site_unsaved_bytes", "Batches on their way to the log", saves::heldBytes);
@@ -440,7 +438,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
       entryToAcceptLoss = site.entryToAcceptLoss();
       awaitsRollbackCheck = site.awaitsRollbackCheck();
       begun = site.isReady();
-      gate.poll();
+      gate.poll(monotonicMs());
+      lackedLists.poll(site.lists(), monotonicMs());
       rehearseLookups();
     }
     saves.poll();
@@ -537,7 +536,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
 
   @Override
   public Optional<String> warning() {
-    return gate.warning().or(tooOldRows::warning).or(sources::warning);
+    return gate.warning().or(lackedLists::warning).or(tooOldRows::warning).or(sources::warning);
   }
 
   @Override
@@ -694,7 +693,7 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
                 throw Problem.unavailable(
                     hindrance().orElse("this member is over a second behind its site's leader"));
               }
-              return found;
+              return LackedLists.require(catalog, list, found);
             });
   }
 

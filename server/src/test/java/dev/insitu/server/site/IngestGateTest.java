@@ -1,6 +1,7 @@
 package dev.insitu.server.site;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.catalog.LaneSpec;
@@ -18,6 +19,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 class IngestGateTest {
@@ -32,7 +34,8 @@ class IngestGateTest {
 
   @Test
   void aConnectorsBatchIsHeldToTheSameCostAsAnyOther() {
-    IngestGate gate = new IngestGate(siteWithRules(), Long.MAX_VALUE, new NodeMetrics());
+    IngestGate gate =
+        new IngestGate(siteWithRules(), Long.MAX_VALUE, () -> false, new NodeMetrics());
     Event event = new Event(NOW_MS, "s0", List.of(new Value.Text("+1"), new Value.Int(7)));
     Batch.Bookmark move = new Batch.Bookmark("calls-0", 0, 40_000);
     Batch batch =
@@ -40,6 +43,25 @@ class IngestGateTest {
 
     assertThatThrownBy(() -> gate.admit(batch, 200_000, "kafka-in:calls"))
         .hasMessageContaining("too much work");
+  }
+
+  @Test
+  void aHeapThatIsMeasuredAsFullRefusesBatchesWhateverIsCounted() {
+    AtomicBoolean heapIsFull = new AtomicBoolean(true);
+    Site site = siteWithRules();
+    IngestGate gate = new IngestGate(site, 1L << 30, heapIsFull::get, new NodeMetrics());
+    Event event = new Event(NOW_MS, "s0", List.of(new Value.Text("+1"), new Value.Int(7)));
+    Batch batch = new Batch(SCRIPT.streams().get(0), null, 0, List.of(event));
+
+    gate.poll(0);
+    assertThatThrownBy(() -> gate.admit(batch, 10, "switch")).hasMessageContaining("is full");
+    assertThat(gate.warning()).isPresent();
+    assertThat(site.admission().hasRoomToLead()).isFalse();
+
+    heapIsFull.set(false);
+    gate.poll(100);
+    gate.admit(batch, 10, "switch");
+    assertThat(gate.warning()).isEmpty();
   }
 
   private static Site siteWithRules() {

@@ -109,15 +109,21 @@ public final class SiteLists {
    * way.
    */
   public boolean canTest(Set<String> names) {
-    return names.stream()
-        .allMatch(
-            name ->
-                !filled.contains(name) || (lists.containsKey(name) && lists.get(name).isFilled()));
+    return names.stream().allMatch(name -> !filled.contains(name) || isHeld(name));
+  }
+
+  /** The filled lists of which it has no version, in order. */
+  public List<String> lacked() {
+    return filled.stream().filter(name -> !isHeld(name)).sorted().toList();
+  }
+
+  private boolean isHeld(String name) {
+    return lists.containsKey(name) && lists.get(name).isFilled();
   }
 
   /** Whether the answers of these lists to an event will never change, as at a first filling. */
   public boolean areFinal(List<String> names) {
-    return names.stream().allMatch(name -> filled.contains(name) && named(name).isFilled());
+    return names.stream().allMatch(name -> filled.contains(name) && isHeld(name));
   }
 
   /** The event with this number, whose hidden columns are worked out when they are first read. */
