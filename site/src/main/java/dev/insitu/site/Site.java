@@ -291,11 +291,15 @@ public final class Site {
             + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
-  /** How much more it would take, had the keys' histories not been moved to the {@link Pages}. */
+  /**
+   * How much more it would take, had no histories or heads of batches been moved to the {@link
+   * Pages}.
+   */
   public long shelvedBytes() {
     return state == null
         ? 0
-        : state.lanes().stream().mapToLong(cache -> cache.histories().shelvedBytes()).sum();
+        : state.store().shelvedBytes()
+            + state.lanes().stream().mapToLong(cache -> cache.histories().shelvedBytes()).sum();
   }
 
   /**

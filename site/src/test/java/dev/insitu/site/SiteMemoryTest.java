@@ -20,7 +20,6 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Input that is within all limits must not take more of the heap than the site counts. */
 class SiteMemoryTest {
@@ -188,9 +187,6 @@ class SiteMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "the head of each batch stays in the heap until the batch expires",
-      withExceptions = AssertionError.class)
   void theHeadsOfBatchesThatOutgrowTheBudgetMoveToThePages() {
     long budgetBytes = 1 << 20;
     if (heapForBatchesOf(1_000, budgetBytes) >= budgetBytes) {

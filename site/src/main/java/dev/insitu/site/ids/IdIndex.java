@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * seldom costs a read. A group holds an eighth of all ids, so there are about nine at any rate.
  * journal/record-identity.md has the alternatives.
  */
-final class IdIndex {
+public final class IdIndex {
   private static final int GROUPS = 8;
 
   /** A larger group would need too large an array. */
@@ -39,7 +39,7 @@ final class IdIndex {
   /** How many the last table held. The next begins that large, and seldom has to grow. */
   private int lastSize;
 
-  IdIndex(PagedLog pages, IdLimits limits) {
+  public IdIndex(PagedLog pages, IdLimits limits) {
     this.pages = pages;
     this.limits = limits;
   }
@@ -49,7 +49,7 @@ final class IdIndex {
     return movedIds + (open == null ? 0 : open.size());
   }
 
-  long heldBytes() {
+  public long heldBytes() {
     return groups.stream()
             .mapToLong(group -> (long) Long.BYTES * group.filter.words().capacity())
             .sum()
@@ -57,7 +57,7 @@ final class IdIndex {
   }
 
   /** Numbers must come in rising order. */
-  void add(long hash, long seq) {
+  public void add(long hash, long seq) {
     if (open != null && !open.hasRoomFor(seq, limits.tableSlots())) {
       move(open);
     }
@@ -71,7 +71,7 @@ final class IdIndex {
    * Offers the numbers that may have this hash, until one passes. It may leave out those before
    * {@code fromSeq}.
    */
-  boolean anyMatch(long wholeHash, long fromSeq, LongPredicate test) {
+  public boolean anyMatch(long wholeHash, long fromSeq, LongPredicate test) {
     long hash = limits.cut(wholeHash);
     if (open != null && open.anyMatch(hash, test)) {
       return true;
@@ -94,7 +94,7 @@ final class IdIndex {
   }
 
   /** Afterwards it reads nothing that was put on the pages before this event was added. */
-  void forgetBefore(long seq) {
+  public void forgetBefore(long seq) {
     if (open != null && open.firstSeq < seq) {
       move(open);
     }

@@ -44,9 +44,13 @@ public final class Indexer {
     hasRoom = forNewRules;
   }
 
-  /** The most memory that all indexes together may keep. The rest of them lies on the tape. */
+  /**
+   * The most memory that all indexes together may keep, and likewise the heads of batches. The rest
+   * lies on the tape.
+   */
   public void setBudget(long bytes) {
     budgetBytes = bytes;
+    state.store().limitHeads(bytes);
   }
 
   /** Takes one step for the lanes that are built. */

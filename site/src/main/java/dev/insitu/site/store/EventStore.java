@@ -12,12 +12,10 @@ import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.SavedBatch;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -46,25 +44,10 @@ public final class EventStore {
   /** If no event of a batch has more bytes of texts and choices, each is taken to have the most. */
   private static final int SHORT_REST_BYTES = 128;
 
-  /** A batch's record, array headers and idempotency key. */
-  private static final int BATCH_OVERHEAD_BYTES = 176;
-
   private final String site;
   private final PagedLog tape;
   private final StreamVersions versions = new StreamVersions();
-  private final ArrayList<Stored> batches = new ArrayList<>();
-
-  /**
-   * Each batch's first number. A search of the batches themselves would miss the cache at each
-   * step.
-   */
-  private final LongArrayList firstSeqs = new LongArrayList();
-
-  /** The instant from which each batch's age counts: its saving, plus the leaps of time since. */
-  private final LongArrayList agedFromMs = new LongArrayList();
-
-  private final Map<IdempotencyKey, Stored> byKey = new HashMap<>();
-
+  private final BatchList batches;
   private final LastBatches lastSaved;
   private final LastBatches lastExpired;
 
@@ -73,20 +56,15 @@ public final class EventStore {
   private long seqOffset;
   private final ExpiredAges expiredAges;
   private long expiredThroughMs;
-  private long heldBytes;
 
   /** No event has more by {@link #bytesOf}. */
   private int mostEventBytes;
 
   // The last batch that was read, its layout, and room to unpack its rows in.
-  private @Nullable Stored loaded;
+  private @Nullable StoredBatch loaded;
   private final RowLayout layout = new RowLayout();
   private final RowLayout.Body body = this::readLoaded;
   private PackedEvents unpacked;
-
-  /** Nobody reads it, but without it the compiler would drop a {@link #prefetch}. */
-  @SuppressWarnings("UnusedVariable")
-  private int fetched;
 
   /**
    * An event as it was saved.
@@ -109,43 +87,6 @@ public final class EventStore {
     long asUsualMs(String stream, long timeMs);
   }
 
-  /** All events of this batch and of the earlier ones are dated before {@code datedBeforeMs}. */
-  private record Stored(
-      long firstSeq,
-      long firstPublicSeq,
-      long savedAtMs,
-      long oldestMs,
-      long datedBeforeMs,
-      int count,
-      StreamVersions.Version version,
-      byte[] head,
-      int layoutOffset,
-      int rowBytes,
-      int mostRestBytes,
-      long position) {
-    String stream() {
-      return version.schema.name();
-    }
-
-    long heldBytes() {
-      return BATCH_OVERHEAD_BYTES + head.length;
-    }
-
-    /** No event of the batch has more by {@link EventStore#bytesOf}. */
-    int mostEventBytes() {
-      return Math.max(1, version.fixedBytes() + mostRestBytes);
-    }
-
-    /** So many events, at least one, surely fit in these bytes. */
-    long rowsIn(long bytes) {
-      return Math.max(1, bytes / mostEventBytes());
-    }
-
-    BatchCodec.Header header() {
-      return BatchCodec.Header.read(new ByteReader(head));
-    }
-  }
-
   /**
    * A store whose earlier events, the last saved at {@code savedAtMs}, have all expired.
    *
@@ -158,6 +99,7 @@ public final class EventStore {
       long savedAtMs,
       Map<String, LastBatches.Last> earlier) {
     this.tape = tape;
+    this.batches = new BatchList(tape);
     this.site = site;
     this.unpacked = new PackedEvents(site, 0, 0);
 
@@ -181,15 +123,11 @@ public final class EventStore {
   /** From now on, events are given with the columns of these streams. */
   public void adopt(List<Schema> streams) {
     versions.adopt(streams);
-    findLargest();
-  }
-
-  private void findLargest() {
-    mostEventBytes = batches.stream().mapToInt(Stored::mostEventBytes).max().orElse(0);
+    mostEventBytes = batches.mostEventBytes();
   }
 
   public long firstSeq() {
-    return batches.isEmpty() ? nextSeq : batches.get(0).firstSeq();
+    return batches.isEmpty() ? nextSeq : batches.firstSeq(0);
   }
 
   public long nextSeq() {
@@ -210,12 +148,22 @@ public final class EventStore {
     if (seq >= nextSeq || batches.isEmpty()) {
       return seq + seqOffset;
     }
-    Stored stored = batches.get(batchOf(seq));
+    StoredBatch stored = batches.get(batches.indexOf(seq));
     return stored.firstPublicSeq() + seq - stored.firstSeq();
   }
 
   public long heldBytes() {
-    return heldBytes;
+    return batches.heldBytes();
+  }
+
+  /** How much more it would take, had no heads been moved to the tape. */
+  public long shelvedBytes() {
+    return batches.shelvedBytes();
+  }
+
+  /** The heads of batches may take so much of the heap. Older ones move to the tape. */
+  public void limitHeads(long bytes) {
+    batches.setBudget(bytes);
   }
 
   public Receipt.Saved add(byte[] batch, long savedAtMs) {
@@ -226,8 +174,8 @@ public final class EventStore {
     layout.load(in);
     byte[] head = Arrays.copyOf(batch, in.position());
     long position = tape.append(batch, in.skipBytes(), in.position());
-    Stored stored =
-        new Stored(
+    StoredBatch stored =
+        new StoredBatch(
             nextSeq,
             nextSeq + seqOffset,
             savedAtMs,
@@ -242,15 +190,9 @@ public final class EventStore {
             position);
     loaded = stored;
     mostEventBytes = Math.max(mostEventBytes, stored.mostEventBytes());
-    batches.add(stored);
-    firstSeqs.add(nextSeq);
-    agedFromMs.add(savedAtMs);
+    batches.add(stored, header.identity());
     lastSaved.add(stored.stream(), savedAtMs, ownDatedBeforeMs(header, savedAtMs));
-    if (header.identity() != null) {
-      byKey.put(new IdempotencyKey(header.identity()), stored);
-    }
     nextSeq += header.count();
-    heldBytes += stored.heldBytes();
     return new Receipt.Saved(stored.firstPublicSeq(), stored.count(), savedAtMs, header.shiftMs());
   }
 
@@ -268,7 +210,7 @@ public final class EventStore {
 
   /** The answer that an earlier batch with this idempotency key settles. */
   public Optional<Receipt> receiptFor(Batch.Identity identity) {
-    Stored stored = byKey.get(new IdempotencyKey(identity));
+    StoredBatch stored = batches.withKeyOf(identity);
     if (stored == null) {
       return Optional.empty();
     }
@@ -286,7 +228,7 @@ public final class EventStore {
     if (batch.savedAtMs() <= expiredThroughMs || index < 0) {
       return batch.savedAtMs() > expiredThroughMs;
     }
-    Stored stored = batches.get(index);
+    StoredBatch stored = batches.get(index);
     var receipt = new Receipt.Saved(stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), 0);
     return !batch.equals(SavedBatch.of(receipt, stored.header().identity()));
   }
@@ -302,27 +244,27 @@ public final class EventStore {
     if (seq < firstSeq()) {
       return null;
     }
-    Stored stored = holding(seq);
+    StoredBatch stored = holding(seq);
     int row = (int) (seq - stored.firstSeq());
     return new SavedEvent(seq, stored.savedAtMs(), read(stored, row, row + 1)[0]);
   }
 
   /** An event that is held, with the columns of its own batch. */
   public Original original(long seq) {
-    Stored stored = holding(seq);
+    StoredBatch stored = holding(seq);
     int row = (int) (seq - stored.firstSeq());
     return new Original(
         stored.version().schema,
         readAsSaved(stored, row, row + 1)[0],
         stored.header().shiftMs(),
-        agedFromMs.getLong(batchOf(seq)));
+        batches.agedFromMs(batches.indexOf(seq)));
   }
 
   /** Visits those of a range of numbers, which must lie in one batch. */
   public void forEachOriginal(long fromSeq, long untilSeq, ObjLongConsumer<Original> visitor) {
-    Stored stored = holding(fromSeq);
+    StoredBatch stored = holding(fromSeq);
     long shiftMs = stored.header().shiftMs();
-    long agedMs = agedFromMs.getLong(batchOf(fromSeq));
+    long agedMs = batches.agedFromMs(batches.indexOf(fromSeq));
     for (long seq = fromSeq; seq < untilSeq; seq++) {
       int row = (int) (seq - stored.firstSeq());
       Event event = readAsSaved(stored, row, row + 1)[0];
@@ -332,7 +274,7 @@ public final class EventStore {
 
   /** The batch of an event that is held. */
   public Held batchHolding(long seq) {
-    Stored stored = holding(seq);
+    StoredBatch stored = holding(seq);
     BatchCodec.Header header = stored.header();
     return new Held(
         stored.stream(),
@@ -340,7 +282,7 @@ public final class EventStore {
         header.identity(),
         new Receipt.Saved(
             stored.firstPublicSeq(), stored.count(), stored.savedAtMs(), header.shiftMs()),
-        agedFromMs.getLong(batchOf(seq)));
+        batches.agedFromMs(batches.indexOf(seq)));
   }
 
   /** The columns of a batch, from its encoding of them. */
@@ -350,7 +292,8 @@ public final class EventStore {
 
   /** The first event whose age counts from this instant or a later one. */
   public long firstAgedFrom(long timeMs) {
-    int index = countWhile(stored -> agedFromMs.getLong(batchOf(stored.firstSeq())) < timeMs);
+    int index =
+        countWhile(stored -> batches.agedFromMs(batches.indexOf(stored.firstSeq())) < timeMs);
     return index < batches.size() ? batches.get(index).firstSeq() : nextSeq;
   }
 
@@ -359,7 +302,7 @@ public final class EventStore {
     if (seq < firstSeq()) {
       return Time.MAX_TIME;
     }
-    Stored stored = holding(seq);
+    StoredBatch stored = holding(seq);
     return load(stored).timeMs(body, (int) (seq - stored.firstSeq()));
   }
 
@@ -371,7 +314,7 @@ public final class EventStore {
     if (seq < firstSeq()) {
       return 0;
     }
-    Stored stored = holding(seq);
+    StoredBatch stored = holding(seq);
     return stored.mostRestBytes() <= SHORT_REST_BYTES
         ? stored.mostEventBytes()
         : stored.version().fixedBytes()
@@ -390,7 +333,7 @@ public final class EventStore {
     }
     long most = 0;
     for (int i = 0; i < seqs.size() && !batches.isEmpty(); i++) {
-      most += batches.get(batchOf(seqs.getLong(i))).mostEventBytes();
+      most += batches.get(batches.indexOf(seqs.getLong(i))).mostEventBytes();
     }
     long sum = 0;
     for (int i = 0; most > bytes && sum <= bytes && i < seqs.size(); i++) {
@@ -401,7 +344,7 @@ public final class EventStore {
 
   /** The event as a row of this type, unless it has expired or is of another stream. */
   public @Nullable SavedEvent get(Schema rows, long seq) {
-    Stored stored = seq < firstSeq() ? null : holding(seq);
+    StoredBatch stored = seq < firstSeq() ? null : holding(seq);
     if (stored == null || !rows.reads(stored.stream())) {
       return null;
     }
@@ -410,28 +353,9 @@ public final class EventStore {
         seq, stored.savedAtMs(), rows.rowOf(stored.stream(), read(stored, row, row + 1)[0]));
   }
 
-  /**
-   * Brings these events into the processor's cache. Each is about ten cache misses in a row, so
-   * each step is taken for all of them, and their misses overlap.
-   */
+  /** Brings these events into the processor's cache. */
   public void prefetch(LongList seqs) {
-    int count = batches.isEmpty() ? 0 : seqs.size();
-    long[] wanted = seqs.toLongArray();
-    int[] numbers = new int[count];
-    for (int left = firstSeqs.size(); left > 1; left -= left / 2) {
-      for (int i = 0; i < count; i++) {
-        numbers[i] = narrow(wanted[i], numbers[i], left / 2);
-      }
-    }
-    for (int i = 0; i < count; i++) {
-      Stored stored = batches.get(numbers[i]);
-      wanted[i] =
-          stored.position() + Math.max(0, wanted[i] - stored.firstSeq()) * stored.rowBytes();
-    }
-    for (int i = 0; i < count; i++) {
-      byte[] head = batches.get(numbers[i]).head();
-      fetched += head[head.length - 1] + tape.touch(wanted[i]);
-    }
+    batches.prefetch(seqs);
   }
 
   /** Visits a stream's events in a range of numbers, for as long as the visitor returns true. */
@@ -442,10 +366,10 @@ public final class EventStore {
   /** The same, but passes over the batches of which no event precedes {@code untilMs}. */
   public void scan(
       Schema stream, long fromSeq, long untilSeq, long untilMs, Predicate<SavedEvent> visitor) {
-    for (int i = batchOf(fromSeq);
+    for (int i = batches.indexOf(fromSeq);
         i < batches.size() && batches.get(i).firstSeq() < untilSeq;
         i++) {
-      Stored stored = batches.get(i);
+      StoredBatch stored = batches.get(i);
       if (!stream.reads(stored.stream())
           || Math.min(stored.oldestMs(), stored.savedAtMs()) >= untilMs) {
         continue;
@@ -473,8 +397,10 @@ public final class EventStore {
       Schema stream, BitSet columns, long fromSeq, long untilSeq, Predicate<SavedBlock> visitor) {
     SavedBlock block = new SavedBlock(site);
     PackedScan packing = null;
-    for (int i = batchOf(fromSeq); i < batches.size() && firstSeqs.getLong(i) < untilSeq; i++) {
-      Stored stored = batches.get(i);
+    for (int i = batches.indexOf(fromSeq);
+        i < batches.size() && batches.firstSeq(i) < untilSeq;
+        i++) {
+      StoredBatch stored = batches.get(i);
       boolean asSaved =
           stream.join() == null
               && stored.version().isCurrent()
@@ -523,7 +449,7 @@ public final class EventStore {
     int first = Math.max(0, countWhile(stored -> stored.firstPublicSeq() <= fromSeq) - 1);
     long bytesLeft = BYTES_PER_PAGE;
     for (int i = first; i < batches.size() && events.size() < limit && bytesLeft > 0; i++) {
-      Stored stored = batches.get(i);
+      StoredBatch stored = batches.get(i);
       long seq = Math.max(fromSeq, stored.firstPublicSeq());
       int count =
           (int)
@@ -573,9 +499,11 @@ public final class EventStore {
 
   /** The first number in a range whose batch has an event from this instant on, or else its end. */
   public long firstReaching(long timeMs, long fromSeq, long untilSeq) {
-    for (int i = batchOf(fromSeq); i < batches.size() && firstSeqs.getLong(i) < untilSeq; i++) {
+    for (int i = batches.indexOf(fromSeq);
+        i < batches.size() && batches.firstSeq(i) < untilSeq;
+        i++) {
       if (batches.get(i).header().newestMs() >= timeMs) {
-        return Math.max(fromSeq, firstSeqs.getLong(i));
+        return Math.max(fromSeq, batches.firstSeq(i));
       }
     }
     return untilSeq;
@@ -588,12 +516,12 @@ public final class EventStore {
 
   /** This event and all earlier ones are dated before the instant returned. */
   public long datedBeforeMs(long seq) {
-    return batches.get(batchOf(seq)).datedBeforeMs();
+    return batches.get(batches.indexOf(seq)).datedBeforeMs();
   }
 
   /** Of the events before this number, none after the one returned is dated by this instant. */
   public long lastDatedBy(long timeMs, long beforeSeq) {
-    int index = batchOf(beforeSeq - 1);
+    int index = batches.indexOf(beforeSeq - 1);
     while (index > 0 && batches.get(index).oldestMs() > timeMs) {
       index--;
     }
@@ -659,7 +587,7 @@ public final class EventStore {
     if (leapMs > 0) {
       lastSaved.discountLeap(leapMs, toMs);
       lastExpired.discountLeap(leapMs, toMs);
-      agedFromMs.replaceAll((long fromMs) -> LastBatches.afterLeap(fromMs, leapMs, toMs));
+      batches.changeAges(fromMs -> LastBatches.afterLeap(fromMs, leapMs, toMs));
     }
   }
 
@@ -671,22 +599,16 @@ public final class EventStore {
   public void expireBefore(long savedAtMs, long keptSeq) {
     int count = 0;
     while (count < batches.size()
-        && agedFromMs.getLong(count) < savedAtMs
-        && firstSeqs.getLong(count) + batches.get(count).count() <= keptSeq) {
+        && batches.agedFromMs(count) < savedAtMs
+        && batches.firstSeq(count) + batches.get(count).count() <= keptSeq) {
       count++;
     }
-    List<Stored> expired = batches.subList(0, count);
     boolean hasLateStream =
         count > 0
             && versions.current().stream().anyMatch(it -> !it.lateness().equals(Lateness.USUAL));
     for (int i = 0; i < count; i++) {
-      Stored stored = expired.get(i);
+      StoredBatch stored = batches.get(i);
       BatchCodec.Header header = stored.header();
-      Batch.Identity identity = header.identity();
-      if (identity != null) {
-        byKey.remove(new IdempotencyKey(identity), stored);
-      }
-      heldBytes -= stored.heldBytes();
       expiredThroughMs = stored.savedAtMs();
       if (hasLateStream) {
         expiredAges.add(stored.stream(), expiredThroughMs, stored.oldestMs());
@@ -694,15 +616,13 @@ public final class EventStore {
         expiredAges.forgetThrough(expiredThroughMs);
       }
       lastExpired.add(
-          stored.stream(), agedFromMs.getLong(i), ownDatedBeforeMs(header, stored.savedAtMs()));
+          stored.stream(), batches.agedFromMs(i), ownDatedBeforeMs(header, stored.savedAtMs()));
     }
-    firstSeqs.removeElements(0, expired.size());
-    agedFromMs.removeElements(0, expired.size());
-    expired.clear();
+    batches.removeFirst(count);
     tape.discardBefore(batches.isEmpty() ? tape.end() : batches.get(0).position());
   }
 
-  private Event[] read(Stored stored, int fromRow, int untilRow) {
+  private Event[] read(StoredBatch stored, int fromRow, int untilRow) {
     Event[] events = readAsSaved(stored, fromRow, untilRow);
     for (int i = 0; i < events.length; i++) {
       events[i] = asRulesSee(stored.version(), stored.firstSeq() + fromRow + i, events[i]);
@@ -722,7 +642,7 @@ public final class EventStore {
     return event -> asRulesSee(version, nextSeq, event);
   }
 
-  private Event[] readAsSaved(Stored stored, int fromRow, int untilRow) {
+  private Event[] readAsSaved(StoredBatch stored, int fromRow, int untilRow) {
     BitSet columns = stored.version().allColumns;
     if (unpacked.columns() != columns.length()) {
       unpacked = new PackedEvents(site, columns.length(), 0);
@@ -738,7 +658,7 @@ public final class EventStore {
 
   /** The batch's layout. It and {@link #body} hold until another is loaded. */
   @SuppressWarnings("ReferenceEquality")
-  private RowLayout load(Stored stored) {
+  private RowLayout load(StoredBatch stored) {
     if (loaded != stored) {
       layout.load(new ByteReader(stored.head(), stored.layoutOffset()));
       loaded = stored;
@@ -751,27 +671,12 @@ public final class EventStore {
   }
 
   /** Past the last batch lie other bytes of the tape, which might pass for an event. */
-  private Stored holding(long seq) {
-    return batches.get(batchOf(Objects.checkIndex(seq, nextSeq)));
-  }
-
-  private int batchOf(long seq) {
-    int low = 0;
-    for (int left = firstSeqs.size(); left > 1; left -= left / 2) {
-      low = narrow(seq, low, left / 2);
-    }
-    return low;
-  }
-
-  /**
-   * One step of a binary search. It has no branch, as the processor would guess half of them wrong.
-   */
-  private int narrow(long seq, int low, int half) {
-    return low + (half & ~(int) ((seq - firstSeqs.elements()[low + half]) >> 63));
+  private StoredBatch holding(long seq) {
+    return batches.get(batches.indexOf(Objects.checkIndex(seq, nextSeq)));
   }
 
   /** The length of the prefix of batches that pass a test which only a prefix passes. */
-  private int countWhile(Predicate<Stored> test) {
+  private int countWhile(Predicate<StoredBatch> test) {
     int high = batches.size();
     int low = high;
     // Most searches end among the newest batches, so this one gallops back from there.

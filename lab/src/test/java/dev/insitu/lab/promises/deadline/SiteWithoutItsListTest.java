@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.ListUploads;
-import dev.insitu.lab.simulator.SiteMachine;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import java.util.List;
@@ -26,7 +25,9 @@ class SiteWithoutItsListTest {
     Set<String> slow = stage.world.sites.get("s2").stream().map(it -> it.name).collect(toSet());
     stage.world.fabric.lose(
         (to, message) ->
-            slow.contains(to) && message instanceof Message.Envelope it && it.body().hasListUpdate());
+            slow.contains(to)
+                && message instanceof Message.Envelope it
+                && it.body().hasListUpdate());
     ListUploads.fill(stage.world, Map.of("trusted", Set.of("+0")));
     stage.pass(30_000);
     stage.restartCoordinators();

@@ -1,0 +1,206 @@
+package dev.insitu.site.store;
+
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.rules.KeyedHash;
+import dev.insitu.site.ids.IdIndex;
+import dev.insitu.site.ids.IdLimits;
+import dev.insitu.site.log.Batch;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The oldest batches of a member that has too many for its heap. Each lies on the tape, after its
+ * own rows, so it is discarded no sooner than they are. Memory outside the heap has a slot for
+ * each, and the heap two bytes for an idempotency key.
+ */
+final class BatchShelf {
+  // A slot's fields.
+  private static final int FIRST_SEQ = 0;
+  private static final int AGED_FROM_MS = Long.BYTES;
+  private static final int POSITION = 2 * Long.BYTES;
+  private static final int LENGTH = 3 * Long.BYTES;
+  private static final int SLOT_BYTES = LENGTH + Integer.BYTES;
+
+  private static final int SLOTS_A_CHUNK = 1 << 14;
+  private static final IdLimits KEY_LIMITS = new IdLimits(1 << 14, IdLimits.USUAL.hashBits());
+
+  private final PagedLog tape;
+  private final List<ByteBuffer> chunks = new ArrayList<>();
+
+  // The streams' versions, and for each the most that one of its events has beyond its columns.
+  private final List<StreamVersions.Version> versions = new ArrayList<>();
+  private final List<Integer> mostRestBytes = new ArrayList<>();
+
+  private IdIndex keys;
+
+  /** The slots before it in the first chunk are no longer used. */
+  private int firstSlot;
+
+  private int size;
+  private long shelvedBytes;
+  private @Nullable StoredBatch lastRead;
+
+  BatchShelf(PagedLog tape) {
+    this.tape = tape;
+    keys = new IdIndex(tape, KEY_LIMITS);
+  }
+
+  int size() {
+    return size;
+  }
+
+  long heldBytes() {
+    return size == 0 ? 0 : keys.heldBytes();
+  }
+
+  /** What its batches would take in the heap. */
+  long shelvedBytes() {
+    return shelvedBytes;
+  }
+
+  int mostEventBytes() {
+    int most = 0;
+    for (int i = 0; i < versions.size(); i++) {
+      most = Math.max(most, versions.get(i).fixedBytes() + mostRestBytes.get(i));
+    }
+    return most;
+  }
+
+  void add(StoredBatch batch, long agedFromMs) {
+    if (!versions.contains(batch.version())) {
+      versions.add(batch.version());
+      mostRestBytes.add(0);
+    }
+    int version = versions.indexOf(batch.version());
+    mostRestBytes.set(version, Math.max(mostRestBytes.get(version), batch.mostRestBytes()));
+    byte[] bytes = encode(batch, version);
+    if (firstSlot + size == chunks.size() * SLOTS_A_CHUNK) {
+      chunks.add(tape.allocate(SLOTS_A_CHUNK * SLOT_BYTES));
+    }
+    chunkOf(size)
+        .putLong(placeOf(size) + FIRST_SEQ, batch.firstSeq())
+        .putLong(placeOf(size) + AGED_FROM_MS, agedFromMs)
+        .putLong(placeOf(size) + POSITION, tape.append(bytes))
+        .putInt(placeOf(size) + LENGTH, bytes.length);
+    size++;
+    shelvedBytes += batch.heldBytes();
+    Batch.Identity identity = batch.header().identity();
+    if (identity != null) {
+      keys.add(hashOf(new IdempotencyKey(identity)), batch.firstSeq());
+    }
+  }
+
+  private static byte[] encode(StoredBatch batch, int version) {
+    ByteWriter out = new ByteWriter();
+    LongStream.of(
+            batch.firstPublicSeq(),
+            batch.savedAtMs(),
+            batch.oldestMs(),
+            batch.datedBeforeMs(),
+            batch.count(),
+            version)
+        .forEach(out::writeSignedLong);
+    out.writeBytes(batch.head());
+    LongStream.of(batch.layoutOffset(), batch.rowBytes(), batch.mostRestBytes(), batch.position())
+        .forEach(out::writeSignedLong);
+    return out.toByteArray();
+  }
+
+  StoredBatch get(int index) {
+    if (lastRead == null || lastRead.firstSeq() != firstSeq(index)) {
+      int length = chunkOf(index).getInt(placeOf(index) + LENGTH);
+      ByteReader in = new ByteReader(tape.read(field(index, POSITION), length));
+      lastRead =
+          new StoredBatch(
+              firstSeq(index),
+              in.readSignedLong(),
+              in.readSignedLong(),
+              in.readSignedLong(),
+              in.readSignedLong(),
+              (int) in.readSignedLong(),
+              versions.get((int) in.readSignedLong()),
+              in.readBytes(),
+              (int) in.readSignedLong(),
+              (int) in.readSignedLong(),
+              (int) in.readSignedLong(),
+              in.readSignedLong());
+    }
+    return lastRead;
+  }
+
+  long firstSeq(int index) {
+    return field(index, FIRST_SEQ);
+  }
+
+  long agedFromMs(int index) {
+    return field(index, AGED_FROM_MS);
+  }
+
+  void changeAges(LongUnaryOperator change) {
+    for (int i = 0; i < size; i++) {
+      chunkOf(i).putLong(placeOf(i) + AGED_FROM_MS, change.applyAsLong(agedFromMs(i)));
+    }
+  }
+
+  /** As {@link BatchList#indexOf}. */
+  int indexOf(long seq) {
+    int low = 0;
+    for (int left = size; left > 1; left -= left / 2) {
+      low += firstSeq(low + left / 2) <= seq ? left / 2 : 0;
+    }
+    return low;
+  }
+
+  @Nullable StoredBatch withKey(IdempotencyKey key) {
+    boolean isFound =
+        keys.anyMatch(
+            hashOf(key),
+            firstSeq(0),
+            seq -> {
+              Batch.Identity identity = get(indexOf(seq)).header().identity();
+              return identity != null && new IdempotencyKey(identity).equals(key);
+            });
+    return isFound ? lastRead : null;
+  }
+
+  void removeFirst(int count) {
+    if (count == 0) {
+      return;
+    }
+    for (int i = 0; i < count; i++) {
+      shelvedBytes -= get(i).heldBytes();
+    }
+    size -= count;
+    firstSlot += count;
+    chunks.subList(0, firstSlot / SLOTS_A_CHUNK).clear();
+    firstSlot %= SLOTS_A_CHUNK;
+    if (size > 0) {
+      keys.forgetBefore(firstSeq(0));
+    } else {
+      keys = new IdIndex(tape, KEY_LIMITS);
+      versions.clear();
+      mostRestBytes.clear();
+    }
+  }
+
+  private static long hashOf(IdempotencyKey key) {
+    return KeyedHash.of(key.high() ^ key.low());
+  }
+
+  private long field(int index, int offset) {
+    return chunkOf(index).getLong(placeOf(index) + offset);
+  }
+
+  private ByteBuffer chunkOf(int index) {
+    return chunks.get((firstSlot + index) / SLOTS_A_CHUNK);
+  }
+
+  private int placeOf(int index) {
+    return (firstSlot + index) % SLOTS_A_CHUNK * SLOT_BYTES;
+  }
+}
