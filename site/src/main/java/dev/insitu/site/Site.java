@@ -291,6 +291,11 @@ public final class Site {
             + state.lanes().stream().mapToLong(LaneCache::heldBytes).sum();
   }
 
+  /** What the latest reports take besides. They have a budget of their own. */
+  public long reportBytes() {
+    return state == null ? 0 : state.backlog().heldBytes();
+  }
+
   /**
    * How much more it would take, had no histories or heads of batches been moved to the {@link
    * Pages}.

@@ -53,6 +53,10 @@ public final class Indexer {
     state.store().limitHeads(bytes);
   }
 
+  public long budgetBytes() {
+ return budgetBytes;
+ }
+
   /** Takes one step for the lanes that are built. */
   public void advance() {
     if (isBehind()) {

@@ -54,6 +54,9 @@ import org.jspecify.annotations.Nullable;
 public final class SiteState {
   private static final int EXPIRE_EVERY_BEATS = 64;
 
+  /** The latest reports may take half as much as the indexes, but at least this. */
+  private static final long LEAST_BACKLOG_BYTES = 4 << 20;
+
   /** Allows for a confirmation from a gateway whose copy of the alert log was a little behind. */
   private static final long CONFIRMATION_SLACK_MS = 60_000;
 
@@ -684,7 +687,8 @@ public final class SiteState {
     }
     backlog.add(
         new ReportBuffer.Filed(
-            reportedBeat, oldestMs, report.answers(), mayWait, List.copyOf(report.notes())));
+            reportedBeat, oldestMs, report.answers(), mayWait, List.copyOf(report.notes())),
+ Math.max(LEAST_BACKLOG_BYTES, indexer.budgetBytes() / 2));
   }
 
   /**

@@ -11,6 +11,8 @@ public final class ReportBuffer {
   /** A note counts as one more for every so many characters of its key. */
   private static final int CHARS_PER_NOTE = 32;
 
+  private static final int NOTE_BYTES = 64;
+
   private static final int MOST_REPORTS = 1 << 13;
 
   /**
@@ -46,8 +48,14 @@ public final class ReportBuffer {
     return ring[slot(number)];
   }
 
-  public void add(Filed report) {
-    while (next - first == MOST_REPORTS || (notes > MOST_NOTES && first < next)) {
+  public long heldBytes() {
+    return (long) NOTE_BYTES * notes;
+  }
+
+  /** The reports before it may take so much of the heap. */
+  public void add(Filed report, long mostBytes) {
+    long mostNotes = Math.min(MOST_NOTES, mostBytes / NOTE_BYTES);
+    while (next - first == MOST_REPORTS || (notes > mostNotes && first < next)) {
       notes -= weightOf(get(first));
       ring[slot(first++)] = null;
     }
