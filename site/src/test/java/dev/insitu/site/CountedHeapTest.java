@@ -1,7 +1,5 @@
 package dev.insitu.site;
 
-import java.lang.management.MemoryMXBean;
-import org.junit.jupiter.api.Test;
 import static dev.insitu.site.WideSite.event;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -11,11 +9,13 @@ import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryMXBean;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -100,7 +100,9 @@ class CountedHeapTest {
 
   private static String rules(int count, int leastCalls) {
     return ";"
-        + IntStream.range(0, count).mapToObj(i -> RULE.formatted(i, leastCalls + i)).collect(joining());
+        + IntStream.range(0, count)
+            .mapToObj(i -> RULE.formatted(i, leastCalls + i))
+            .collect(joining());
   }
 
   private static Event call(String key, double premium) {
@@ -108,8 +110,8 @@ class CountedHeapTest {
   }
 
   private static long counted(Site site) {
- return site.heldBytes() + site.reportBytes();
- }
+    return site.heldBytes() + site.reportBytes();
+  }
 
   /** A collector may leave some garbage in place, but not four times on end. */
   private static long liveBytes() {

@@ -205,7 +205,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         "insitu_site_list_bytes",
         "The part of that which lists take",
         () -> site.lists().heldBytes());
-    metrics.coreGauge("insitu_site_report_bytes", "What the latest reports take besides", site::reportBytes);
+    metrics.coreGauge(
+        "insitu_site_report_bytes", "What the latest reports take besides", site::reportBytes);
     metrics.coreGauge(
         "insitu_site_archive_bytes",
         "What the events of long rules take on the disk",

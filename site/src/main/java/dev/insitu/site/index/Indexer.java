@@ -54,8 +54,8 @@ public final class Indexer {
   }
 
   public long budgetBytes() {
- return budgetBytes;
- }
+    return budgetBytes;
+  }
 
   /** Takes one step for the lanes that are built. */
   public void advance() {

@@ -688,7 +688,7 @@ public final class SiteState {
     backlog.add(
         new ReportBuffer.Filed(
             reportedBeat, oldestMs, report.answers(), mayWait, List.copyOf(report.notes())),
- Math.max(LEAST_BACKLOG_BYTES, indexer.budgetBytes() / 2));
+        Math.max(LEAST_BACKLOG_BYTES, indexer.budgetBytes() / 2));
   }
 
   /**
