@@ -257,6 +257,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A list's edits and expiries ended all members of a site](lists-filled-a-members-heap.md)
 - [Repeats of a batch of bad rows ended a member](receipts-of-repeats-ended-a-member.md)
 - [Late matches of four cards stopped their site](exhibits-hung-a-site.md)
+- [Holding a node's count against its heap](counting-against-the-heap.md), and the heads of batches
 
 **Security**
 - [One message from a site's member changed all rules](forged-catalog.md)
@@ -516,6 +517,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A second change set broke up the first](second-change-set.md)
 - [A site gave a list's old entries as its new version](site-mixed-a-lists-versions.md)
 - [A long upload overwrote the changes that were confirmed meanwhile](upload-over-later-changes.md)
+- [A site without its list called barred numbers free, and held up the others](site-without-its-list.md)
 
 **The console**
 - [Sending a comment lost another tab's draft](comment-draft-of-another-tab.md)

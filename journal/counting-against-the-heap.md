@@ -29,7 +29,7 @@ A member with a full heap warns, refuses all batches, starts no rule, and offers
 | ids | 9.7 MB | 9.8 MB |
 
 The difference was the buffer of reports, which nothing counted and which could hold a million statements. It is counted now, and takes at most an eighth of the heap. It does not count toward refusals, since it can always be dropped: a coordinator that needs more of it scans instead.
-With that, all cases are within a tenth, but for long keys. A report and a history may share one, and both count it.
+With that, all cases are within a quarter, but for long keys. A report and a history may share one, and both count it.
 
 ## Heads of batches
 

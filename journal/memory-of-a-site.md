@@ -56,7 +56,4 @@ so old chunks can be discarded, and the shelf empties by itself once there is ro
 **Cost.** Such a member is slow, since each event whose key is not in the heap reads a bucket from the disk, and it writes the histories again and again. Shelved histories still count
 against its budget, so it answers batches with 429 until they have expired. Give it its heap back. An independent tester ran a leader with 80 MB of heap and 99 MB of state through a takeover and a cut, and every alert came.
 
-**What is left.** The head of each batch stays in the heap until it expires, and takes at least 200 bytes. Admission counts it, so a member never accepts more heads than its own heap holds. But one with a far smaller heap than the member
-that accepted millions of tiny batches runs out of memory in each replay. Its log is untouched, and it serves again once it has its heap back or the batches have expired.
-Every read of an event and every check of an idempotency key goes through the heads, so moving them needs an index on the disk. We did not attempt that.
-`SiteMemoryTest.theHeadsOfBatchesThatOutgrowTheBudgetMoveToThePages` is expected to fail.
+The heads of batches [moved later](counting-against-the-heap.md#heads-of-batches).

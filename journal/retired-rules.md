@@ -42,5 +42,5 @@ would have made that 540 MB of text in a year. It now has a stored form, and old
 
 - The store keeps every version's text for good, as it does not know which alerts still name it. The limits bound that to 1.5 MiB an hour.
 - A trickle of late events makes a retired lane open tables as large as a live lane's, since a table has a place for every event number. The limit on indexes bounds that.
-- The statements on one key are never split. A key of many kilobytes under hundreds of rules could still outgrow an entry, which `insitu status` would now show.
+- The statements on one key are never split. A key of many kilobytes under hundreds of rules could still outgrow an entry, until the log [left out a repeated key](oversized-messages.md).
 - Parsing and compiling a rule of 62 KB takes 55 to 170 ms. A site does that on its core thread, once for each new text and [in portions](compiling-many-large-rules.md#after-a-cut).

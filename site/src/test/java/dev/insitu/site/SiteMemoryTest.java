@@ -14,12 +14,14 @@ import dev.insitu.site.SiteTest.Harness;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Input that is within all limits must not take more of the heap than the site counts. */
 class SiteMemoryTest {
@@ -194,6 +196,20 @@ class SiteMemoryTest {
     }
 
     assertThat(heapForBatchesOf(1, budgetBytes)).isLessThan(budgetBytes);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void soDoTheReceiptsOfBatchesThatLeftOutRows() {
+    WideSite site = new WideSite("CREATE STREAM s (k INT) UNIQUE (k);");
+    site.harness.site.limitIndexes(512 << 10);
+    Batch repeat = site.batch(0, List.of(event(1, new Value.Int(1))));
+    for (int key = 0; key < 20_000; key++) {
+      Batch keyed = new Batch(repeat.stream(), new Batch.Identity(key, 0, 0), 0, repeat.events());
+      site.harness.append(
+          site.harness.site.entryFor(List.of(BatchCodec.encode(keyed)), site.harness.nowMs));
+    }
+    KnownBug.breaks(() -> assertThat(site.bytesBesidePages()).isLessThan(2 << 20));
   }
 
   /** Applies 20,000 events that no rule reads, in batches of this size. */

@@ -13,6 +13,9 @@ public final class ReportBuffer {
 
   private static final int NOTE_BYTES = 64;
 
+  /** A push takes so much more, for its set of columns. */
+  private static final int COLUMNS_BYTES = 40;
+
   private static final int MOST_REPORTS = 1 << 13;
 
   /**
@@ -29,6 +32,7 @@ public final class ReportBuffer {
   private long first;
   private long next;
   private int notes;
+  private long heldBytes;
 
   public ReportBuffer(long next) {
     this.first = next;
@@ -49,19 +53,26 @@ public final class ReportBuffer {
   }
 
   public long heldBytes() {
-    return (long) NOTE_BYTES * notes;
+    return heldBytes;
   }
 
   /** The reports before it may take so much of the heap. */
   public void add(Filed report, long mostBytes) {
-    long mostNotes = Math.min(MOST_NOTES, mostBytes / NOTE_BYTES);
-    while (next - first == MOST_REPORTS || (notes > mostNotes && first < next)) {
+    while (next - first == MOST_REPORTS
+        || ((notes > MOST_NOTES || heldBytes > mostBytes) && first < next)) {
       notes -= weightOf(get(first));
+      heldBytes -= bytesOf(get(first));
       ring[slot(first++)] = null;
     }
 
     ring[slot(next++)] = report;
     notes += weightOf(report);
+    heldBytes += bytesOf(report);
+  }
+
+  private static long bytesOf(Filed report) {
+    long pushes = report.notes().stream().filter(Note.Pushed.class::isInstance).count();
+    return (long) NOTE_BYTES * weightOf(report) + COLUMNS_BYTES * pushes;
   }
 
   private static int weightOf(Filed report) {
