@@ -244,11 +244,11 @@ public record Schema(
 
   /** The time of an event that expires with this one, in a stream with the usual lateness. */
   public long asUsualMs(long timeMs) {
-    long lateMs = lateness.at(timeMs);
+    long untilMs = lateness.heldUntilMs(timeMs);
     for (Schema source : join == null ? List.<Schema>of() : join.sources()) {
-      lateMs = Math.max(lateMs, source.lateness.at(timeMs));
+      untilMs = Math.max(untilMs, source.lateness.heldUntilMs(timeMs));
     }
-    return timeMs + lateMs - Lateness.USUAL_MS;
+    return untilMs - Lateness.USUAL_MS;
   }
 
   /** The greatest lateness that its sources declare. */

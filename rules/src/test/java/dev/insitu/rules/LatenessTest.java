@@ -3,6 +3,7 @@ package dev.insitu.rules;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
@@ -77,6 +78,44 @@ class LatenessTest {
       assertThat(after.heldFromMs(timeMs + after.at(timeMs))).isLessThanOrEqualTo(timeMs);
       assertThat(Script.parseStoredStream(stream.storedText())).isEqualTo(stream);
       nowMs = laterMs;
+    }
+  }
+
+  @Property(tries = 500)
+  void allWhoAskHowLongAnEventIsKeptAgree(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Lateness> versions = new ArrayList<>(List.of(Lateness.of(HOUR_MS * random.nextInt(1, 9))));
+    long firstMs = 1000 * HOUR_MS;
+    long changedMs = firstMs;
+    for (int change = 0; change < 5; change++) {
+      long lateMs = HOUR_MS * random.nextInt(1, 9);
+      versions.add(versions.get(change).changed(lateMs, changedMs, changedMs + 60_000).lingering());
+      changedMs += random.nextLong(60_000, 4 * HOUR_MS);
+    }
+    Lateness last = versions.get(5);
+    List<Schema> streams = List.of(Script.parseStream(STREAM).withLateness(last));
+    assertThat(Script.parseStoredStream(streams.get(0).storedText())).isEqualTo(streams.get(0));
+
+    for (int probe = 0; probe < 50; probe++) {
+      long timeMs = random.nextLong(firstMs - HOUR_MS, changedMs + HOUR_MS);
+      long untilMs = streams.get(0).asUsualMs(timeMs) + HOUR_MS;
+      assertThat(last.heldFromMs(untilMs)).isLessThanOrEqualTo(timeMs);
+      assertThat(last.heldFromMs(untilMs + 1)).isGreaterThan(timeMs);
+
+      // What is kept a few minutes beyond the promise is kept for those minutes.
+      long spareMs = random.nextLong(Lateness.LINGER_MS);
+      long nowMs = untilMs + spareMs;
+      assertThat(nowMs - HOUR_MS - spareMs - Lateness.extraMs(streams, nowMs))
+          .isLessThanOrEqualTo(timeMs);
+
+      long saidMs = versions.get(random.nextInt(versions.size())).heldUntilMs(timeMs);
+      assertThat(last.heldAtLeastUntilMs(saidMs, firstMs - 1)).isLessThanOrEqualTo(untilMs);
+
+      long askedMs = random.nextLong(timeMs, untilMs + HOUR_MS);
+      if (timeMs >= last.acceptedFromMs(askedMs)) {
+        assertThat(last.remembers(timeMs, askedMs)).isTrue();
+      }
+      assertThat(last.remembers(timeMs, Math.max(askedMs, untilMs + 1))).isFalse();
     }
   }
 }

@@ -204,7 +204,7 @@ public final class Rulebook {
     Schema later =
         old == null
             ? wanted
-            : SchemaEvolution.widen(old, wanted).withLateness(LatenessChange.of(old, put));
+            : SchemaEvolution.widen(old, wanted).withLateness(LatenessChange.of(old, put, level()));
     if (canTake(put) && !later.equals(old)) {
       streams.put(wanted.name(), later);
       if (old != null && !old.lateness().equals(later.lateness())) {
@@ -223,6 +223,8 @@ public final class Rulebook {
             || SchemaEvolution.refusal(old, wanted)
                 .or(() -> LatenessChange.refusal(old, put))
                 .isEmpty())
+        && (!level().allows(FeatureLevel.V16)
+            || LatenessChange.refusal(rules.all().values(), catalog.streams(), wanted).isEmpty())
         && (!level().allows(FeatureLevel.V12)
             || CapturedWords.refusal(rules.held(), catalog.streams(), wanted).isEmpty());
   }

@@ -215,7 +215,8 @@ final class InvestigationRoutes {
 
   /** Without a beginning, a search goes as far back as the sites keep events. */
   private static long firstMs(EventSearch search, List<Lane> lanes, long nowMs) {
-    long keptMs = Time.KEPT_MS + lanes.stream().mapToLong(Lane::withinMs).max().orElseThrow();
+    long keptMs =
+        nowMs - lanes.stream().mapToLong(lane -> lane.neededFromMs(nowMs)).min().orElseThrow();
     return search.sinceMs() > Time.MIN_TIME
         ? search.sinceMs()
         : Math.min(nowMs, search.untilMs()) - keptMs;

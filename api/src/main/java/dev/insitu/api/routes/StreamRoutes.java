@@ -114,6 +114,9 @@ final class StreamRoutes {
     if (!stream.lateness().isDeclaredUsual()) {
       json.writeNumberField("late_up_to", stream.lateness().declaredMs());
     }
+    if (stream.lateness().changedMs() > 0) {
+      json.writeNumberField("lateness_from", stream.lateness().changedMs());
+    }
     if (node.takesRowIds()) {
       json.writeBooleanField("row_ids", true);
     }

@@ -1479,6 +1479,7 @@ components:
         text: {type: string}
         unique: {type: array, items: {type: string}, description: "The columns that identify a record, if any do."}
         late_up_to: {type: integer, description: "How late an event may be, in milliseconds, if that is over an hour."}
+        lateness_from: {type: integer, description: "If the lateness was changed while the stream ran: every event that is dated from this instant on has the present one."}
         row_ids: {type: boolean, description: "It is there at a site's member that takes @id and rejects=skip, as all do from feature level 15."}
         columns:
           type: array

@@ -3,7 +3,6 @@ package dev.insitu.cli.backup;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.insitu.api.backup.BackupReader;
-import dev.insitu.casework.backup.EventLayouts;
 import dev.insitu.casework.backup.RestorePass;
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
@@ -17,9 +16,6 @@ import dev.insitu.cli.rules.TablesCommand;
 import dev.insitu.protocol.proto.BackupHead;
 import dev.insitu.protocol.proto.BackupPiece;
 import dev.insitu.protocol.proto.SavedRule;
-import dev.insitu.rules.Lateness;
-import dev.insitu.rules.Schema;
-import dev.insitu.rules.SchemaEvolution;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.TableSchema;
 import java.io.IOException;
@@ -59,7 +55,7 @@ public final class RestoreCommand implements Callable<Integer> {
     file = Rereadable.of(file);
     Contents contents = Contents.of(file);
     RestoreSteps steps = new RestoreSteps(coordinators, contents.head(), contents.split());
-    List<Schema> lacking = lackingStreams(steps);
+    StreamRestore streams = StreamRestore.plan(steps, overwrite);
     List<TableSchema> lackingTables = lackingTables(steps);
     ObjectNode report = Output.JSON.createObjectNode();
     RuleRestore rules = new RuleRestore(coordinators, output, overwrite, report.putObject("rules"));
@@ -67,9 +63,7 @@ public final class RestoreCommand implements Callable<Integer> {
         Progress progress = new Progress("restoring", Files.size(file) >> 20, " MB")) {
       BackupPiece piece = checkedHead(reader, steps);
       steps.send(piece);
-      for (Schema stream : lacking) {
-        coordinators.change("PUT", "/v1/streams/" + Nodes.segment(stream.name()), stream.text());
-      }
+      streams.put(coordinators, output);
       for (TableSchema table : lackingTables) {
         TablesCommand.declare(coordinators, table);
       }
@@ -148,7 +142,7 @@ public final class RestoreCommand implements Callable<Integer> {
     }
   }
 
-  /** The same as {@link #lackingStreams}, for the tables. */
+  /** The same as {@link StreamRestore#plan}, for the tables. */
   private static List<TableSchema> lackingTables(RestoreSteps steps)
       throws IOException, InterruptedException {
     List<TableSchema> present = StreamsCommand.declared(steps.coordinators()).tables();
@@ -162,32 +156,6 @@ public final class RestoreCommand implements Callable<Integer> {
             "the backup's table %s does not fit the cluster's, so nothing was restored: %s"
                 .formatted(saved.name(), refusal.get()));
       } else if (!present.contains(both)) {
-        lacking.add(both);
-      }
-    }
-    return lacking;
-  }
-
-  /** The streams to put. It refuses a cluster whose own can't be reconciled with them. */
-  private static List<Schema> lackingStreams(RestoreSteps steps)
-      throws IOException, InterruptedException {
-    List<Schema> present = StreamsCommand.fetch(steps.coordinators());
-    List<Schema> lacking = new ArrayList<>();
-    for (Schema stored : EventLayouts.streamsOf(steps.head())) {
-      Schema saved = stored.declared();
-      Schema own = Schema.named(saved.name(), present).orElse(null);
-      // A restore takes no promise back, so the longer lateness holds.
-      Schema both =
-          own == null
-              ? saved
-              : SchemaEvolution.widen(own, saved)
-                  .withLateness(Lateness.of(Math.max(own.lateMs(), saved.lateMs())));
-      Optional<String> refusal = SchemaEvolution.refusal(saved, both);
-      if (refusal.isPresent()) {
-        throw new IllegalArgumentException(
-            "the backup's stream %s does not fit the cluster's, so nothing was restored: %s"
-                .formatted(saved.name(), refusal.get()));
-      } else if (!both.equals(own)) {
         lacking.add(both);
       }
     }

@@ -2,7 +2,6 @@ package dev.insitu.cli.events;
 
 import dev.insitu.cli.Failures;
 import dev.insitu.cli.Output;
-import dev.insitu.protocol.clock.Time;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -202,9 +201,12 @@ final class Courier implements AutoCloseable {
 
   private Outcome ship(Parcel parcel, int from, int until, Sites to)
       throws IOException, InterruptedException {
-    Outcome outcome =
-        new Outcome(System.currentTimeMillis() - parcel.readMs() >= Time.REMEMBERED_MS);
     List<Row> rows = parcel.rows().subList(from, until);
+    boolean isInDoubt = false;
+    for (String site : rows.stream().map(Row::site).distinct().toList()) {
+      isInDoubt |= to.mayHaveForgotten(site, parcel.readMs(), System.currentTimeMillis());
+    }
+    Outcome outcome = new Outcome(isInDoubt);
     String salt = parcel.id() + " " + from;
     Shipment shipment =
         new Shipment(

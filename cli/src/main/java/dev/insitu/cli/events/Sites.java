@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
 import dev.insitu.cli.client.Target;
+import dev.insitu.rules.Lateness;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -77,7 +78,24 @@ final class Sites {
     return takingIds.contains(site);
   }
 
-  /** The same, without trusting an earlier answer, which another member may have given. */
+  /**
+   * Whether the site may have forgotten the ids of rows that were sent from this instant on. Around
+   * a change of the lateness, it may have gone by the shortest.
+   */
+  boolean mayHaveForgotten(String site, long sentMs, long nowMs)
+      throws IOException, InterruptedException {
+    if (nowMs - sentMs < Lateness.USUAL_MS) {
+      return false;
+    }
+    JsonNode declared = membersOf(site).get("/v1/streams/" + Nodes.segment(stream));
+    return nowMs - sentMs >= declared.path("late_up_to").asLong()
+        || declared.path("lateness_from").asLong() > sentMs - Lateness.LONGEST_MS;
+  }
+
+  /**
+   * The same as {@link #takesIds}, without trusting an earlier answer, which another member may
+   * have given.
+   */
   boolean stillTakesIds(String site) throws IOException, InterruptedException {
     takingIds.remove(site);
     return takesIds(site);

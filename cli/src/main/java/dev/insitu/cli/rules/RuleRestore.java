@@ -7,6 +7,7 @@ import dev.insitu.cli.Output;
 import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
 import dev.insitu.protocol.proto.SavedRule;
+import dev.insitu.rules.Lateness;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
@@ -15,6 +16,7 @@ import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -130,6 +132,7 @@ public final class RuleRestore {
       for (String list : new Script(List.of(), List.of(rule)).lists()) {
         ListsCommand.create(coordinators, list);
       }
+      makeTimeToSettle(rule);
       JsonNode put = update.put(List.of(rule), headers).get(0);
       preparing.put(name, new RulePreparation(coordinators, output, put, rule.text()));
       return OptionalInt.of(put.get("version").asInt());
@@ -137,6 +140,28 @@ public final class RuleRestore {
       output.note(name + " was refused: " + refused.getMessage());
       outcomes.put(name, "refused");
       return OptionalInt.empty();
+    }
+  }
+
+  /** The lateness may have been lowered since the rule was put. */
+  private void makeTimeToSettle(Rule rule) throws IOException, InterruptedException {
+    if (rule.settleMs() <= rule.stream().lateMs()) {
+      return;
+    }
+    Schema latest =
+        StreamsCommand.fetch(coordinators).stream()
+            .filter(it -> rule.stream().reads(it.name()))
+            .max(Comparator.comparingLong(Schema::lateMs))
+            .orElseThrow();
+    if (latest.lateMs() < rule.settleMs()) {
+      StreamsCommand.put(coordinators, latest.withLateness(Lateness.of(rule.settleMs())));
+      output.note(
+          "the lateness of %s goes from %s to %s, which the SETTLE of %s needs"
+              .formatted(
+                  latest.name(),
+                  Lateness.words(latest.lateMs()),
+                  Lateness.words(rule.settleMs()),
+                  rule.name()));
     }
   }
 

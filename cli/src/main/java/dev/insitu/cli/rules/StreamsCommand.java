@@ -10,6 +10,8 @@ import dev.insitu.rules.Script;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -55,10 +57,7 @@ public final class StreamsCommand {
           file + " declares no stream" + (name == null ? "" : " named " + name));
     }
     for (Schema stream : streams) {
-      JsonNode answer =
-          target
-              .coordinators()
-              .change("PUT", PATH + "/" + Nodes.segment(stream.name()), stream.text());
+      JsonNode answer = put(target.coordinators(), stream);
       output.result(answer, () -> output.line(answer.get("text").asText()));
     }
   }
@@ -68,7 +67,23 @@ public final class StreamsCommand {
     return declared(nodes).streams();
   }
 
-  /** The same with the tables, as a script without rules and lists. */
+  /** By stream, when its lateness was last changed, or 0. */
+  public static Map<String, Long> latenessChangesMs(Nodes nodes)
+      throws IOException, InterruptedException {
+    return nodes
+        .get(PATH)
+        .get("streams")
+        .valueStream()
+        .collect(
+            Collectors.toMap(
+                it -> it.get("name").asText(), it -> it.path("lateness_from").asLong()));
+  }
+
+  public static JsonNode put(Nodes nodes, Schema stream) throws IOException, InterruptedException {
+    return nodes.change("PUT", PATH + "/" + Nodes.segment(stream.name()), stream.text());
+  }
+
+  /** The same as {@link #fetch} with the tables, as a script without rules and lists. */
   public static Script declared(Nodes nodes) throws IOException, InterruptedException {
     JsonNode answer = nodes.get(PATH);
     return new Script(

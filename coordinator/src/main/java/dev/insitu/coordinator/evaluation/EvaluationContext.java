@@ -303,7 +303,7 @@ public record EvaluationContext(
    * Windows that ended before this instant are no longer evaluated. It leaves a minute to spare.
    */
   public long horizonMs() {
-    return nowMs - Time.EVALUATED_MS - Time.EARLIEST_MS - lane.graceMs(nowMs);
+    return lane.horizonMs(nowMs);
   }
 
   public List<String> unheardNames() {

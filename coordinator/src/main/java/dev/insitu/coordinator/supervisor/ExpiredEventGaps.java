@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has the log tell of the windows that lack events, because a site had let those expire before it
- * learned of their rule. Such a rule is refused ({@code MissingEvents}), so this is only for one
- * that came into force without being prepared, as when the alert log was restored. The gap stands
- * for their hits, of which only the certain ones are alerted.
+ * learned of their rule, or of a longer lateness. A new rule is then refused ({@code
+ * MissingEvents}), unless it came into force without being prepared, as when the alert log was
+ * restored. The gap stands for their hits, of which only the certain ones are alerted.
  */
 public final class ExpiredEventGaps {
   private final AlertLogStateMachine alertLog;
@@ -50,6 +50,10 @@ public final class ExpiredEventGaps {
         Math.max(
             rule.fromMs(),
             Math.max(0, begunMs - Time.EVALUATED_MS - context.lane().extraLateMs(begunMs)));
+    if (context.lane().latenessChangedMs() > 0) {
+      // The site may only have missed a raise. Earlier windows had expired when it said so.
+      fromMs = Math.max(fromMs, context.lane().horizonMs(keptFromMs + Time.KEPT_MS));
+    }
     Command.Gap gap = new Command.Gap(site.name(), fromMs, untilMs, nowMs, rule.rule().name());
     if (!rule.isPreparing()
         && untilMs > Math.max(rule.fromMs(), nowMs - Time.KEPT_MS - context.lane().graceMs(nowMs))

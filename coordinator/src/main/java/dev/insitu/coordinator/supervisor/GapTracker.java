@@ -436,15 +436,8 @@ public final class GapTracker {
     String site = stream.site.name();
     // A site that was never settled, and whose first events have expired, reports no lower bound.
     long firstMs = Math.max(alertLog.firstOpenMs(site), alertLog.begunMs(site) - Time.EVALUATED_MS);
-    long eventMs =
-        Math.max(topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS, firstMs);
-    long unsettledMs = topology.timeOf(alertLog.settledBeat(site));
-    for (Schema declared : alertLog.catalog().streams()) {
-      // The site may have dated its events by the longer lateness ever since.
-      if (declared.lateness().hasFallenBetween(unsettledMs, nowMs)) {
-        eventMs = Math.min(eventMs, Math.max(firstMs, unsettledMs - Time.LATEST_MS));
-      }
-    }
+    long saidMs = topology.timeOf(stream.closedBeat) - (lateMinutes + 1L) * MINUTE_MS;
+    long eventMs = Math.max(redated(site, saidMs), firstMs);
     oldestByMinute.merge(Math.floorDiv(nowMs, MINUTE_MS), eventMs, Math::min);
     if (stream.closedBeat > alertLog.settledBeat(site)) {
       oldestUndecided.merge(
@@ -455,6 +448,18 @@ public final class GapTracker {
         note(stream.site, eventMs);
       }
     }
+  }
+
+  /** A site dates its events by the latenesses that it knows, and may have missed a lowering. */
+  private long redated(String site, long saidMs) {
+    long knownMs = topology.timeOf(alertLog.settledBeat(site));
+    long untilMs = saidMs + Lateness.USUAL_MS;
+    for (Schema declared : alertLog.catalog().streams()) {
+      untilMs =
+          Math.min(
+              untilMs, declared.lateness().heldAtLeastUntilMs(saidMs + Lateness.USUAL_MS, knownMs));
+    }
+    return untilMs - Lateness.USUAL_MS;
   }
 
   /**

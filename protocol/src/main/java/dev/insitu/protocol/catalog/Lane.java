@@ -290,6 +290,20 @@ public final class Lane {
     return timeMs >= Time.MAX_TIME ? timeMs : stream().asUsualMs(timeMs);
   }
 
+  /** When the lateness of one of its streams was last changed, or 0. */
+  public long latenessChangedMs() {
+    return Lateness.changedMs(lateStreams);
+  }
+
+  /**
+   * No window is evaluated that ends before the returned instant. It passes a window a minute
+   * before the sites drop its events, also when hours of them expire at once.
+   */
+  public long horizonMs(long nowMs) {
+    long graceMs = Math.min(graceMs(nowMs), graceMs(nowMs + Time.EARLIEST_MS));
+    return nowMs - Time.EVALUATED_MS - Time.EARLIEST_MS - graceMs;
+  }
+
   /** No window that is still evaluated holds an event from before the returned instant. */
   public long neededFromMs(long nowMs) {
     return nowMs - Time.KEPT_MS - graceMs(nowMs) - withinMs;

@@ -58,6 +58,7 @@ final class StreamChanges {
                           throw new Problem(422, reason);
                         });
                 requireRoom(before.catalog().streams(), wanted);
+                requireTimeToSettle(before.ruleSet(), wanted);
                 requireSameMeanings(before.ruleSet(), wanted);
               }
               return new Command.PutStream(wanted, runtime.nowMs());
@@ -85,6 +86,7 @@ final class StreamChanges {
                         requireSameMeanings(after.ruleSet(), wanted);
                       }
                       if (stream.lateMs() != wanted.lateMs()) {
+                        requireTimeToSettle(after.ruleSet(), wanted);
                         throw Problem.conflict(
                             "another change of this stream's lateness has crossed this one; send it again");
                       }
@@ -101,6 +103,14 @@ final class StreamChanges {
               + StreamLimit.MAX_CHARACTERS
               + " characters");
     }
+  }
+
+  private static void requireTimeToSettle(RuleSet rules, Schema wanted) {
+    LatenessChange.refusal(rules.named().values(), rules.catalog().streams(), wanted)
+        .ifPresent(
+            reason -> {
+              throw new Problem(409, reason).with("reason", reason);
+            });
   }
 
   private static void requireSameMeanings(RuleSet rules, Schema wanted) {

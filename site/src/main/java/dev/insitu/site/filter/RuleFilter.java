@@ -84,6 +84,10 @@ public final class RuleFilter {
   private boolean lanePushes;
   private boolean laneClaimsAll;
   private long keptFromMs;
+
+  /** The last change of the lateness that {@link #keptFromMs} allows for. */
+  private long latenessChangedMs;
+
   private long accounted;
   private long talliedBeat;
   private long changedBeat;
@@ -220,6 +224,11 @@ public final class RuleFilter {
     lanePushes = laneHasGivenUp;
     laneClaimsAll = claimsAll;
     long nowMs = site.closedMs();
+    if (enforced && latenessChangedMs != cache.lane().latenessChangedMs()) {
+      // A site that hears of a raise too late has dropped events of windows that count again.
+      latenessChangedMs = cache.lane().latenessChangedMs();
+      keptFromMs = Math.max(keptFromMs, cache.keptFromMs(rule(), nowMs));
+    }
     if (!enforced && cache.index().serves(rule())) {
       enforced = true;
       keptFromMs = cache.keptFromMs(rule(), nowMs);
@@ -269,6 +278,7 @@ public final class RuleFilter {
     boolean known =
         state.isOpen()
             && now.level().equals(state.allowance())
+            && now.keptFromMs() == state.keptFromMs()
             && now.watermark().beat() == state.watermark().beat();
     return known ? Optional.empty() : Optional.of(now);
   }

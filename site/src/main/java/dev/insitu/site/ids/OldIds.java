@@ -137,12 +137,13 @@ final class OldIds implements Heir {
 
   /**
    * Goes on from this event, unless it has come further. The ids before it are gone, and their
-   * events are dated before {@code forgottenMs}.
+   * events are dated before {@code forgottenMs}. The log may still have their batches' keys.
    */
-  void skipTo(long seq, long forgottenMs) {
+  void skipTo(long seq, long forgottenMs, IdTerm term) {
     if (agreedSeq < seq) {
       if (resumeSeq < seq && declared.lateness().changedMs() > 0) {
         knownFromMs = Math.max(knownFromMs, forgottenMs);
+        takeKeys(Math.max(resumeSeq, events.firstAgedFrom(term.foundFromMs())), seq);
       }
       resumeSeq = Math.max(resumeSeq, seq);
       agreedSeq = seq;
@@ -150,12 +151,27 @@ final class OldIds implements Heir {
     }
   }
 
+  private void takeKeys(long fromSeq, long untilSeq) {
+    for (long seq = fromSeq; seq < untilSeq; ) {
+      EventStore.Held batch = events.batchHolding(seq);
+      takeKey(batch, seq);
+      seq = batch.firstSeq() + batch.receipt().count();
+    }
+  }
+
+  private void takeKey(EventStore.Held batch, long seq) {
+    if (batch.stream().equals(stream) && seq == batch.firstSeq() && batch.identity() != null) {
+      put(RECEIPT, batch.identity(), batch.receipt(), seq, batch.agedFromMs());
+    }
+  }
+
   /**
-   * An earlier event may be a repeat that the site no longer knows. That matters only to a site
-   * that has heard of a raise too late.
+   * Whether an event with this time may be a repeat whose id or key the site no longer knows. That
+   * matters only to a site that has heard of a raise too late. A key ages from its batch's saving,
+   * and an event may be dated ahead of that.
    */
-  long knownFromMs() {
-    return knownFromMs;
+  boolean mayHaveForgotten(long timeMs) {
+    return timeMs < knownFromMs + Time.EARLIEST_MS;
   }
 
   long size() {
@@ -187,13 +203,9 @@ final class OldIds implements Heir {
     while (resumeSeq < untilSeq) {
       EventStore.Held batch = events.batchHolding(resumeSeq);
       long endSeq = Math.min(untilSeq, batch.firstSeq() + batch.receipt().count());
-      if (batch.stream().equals(stream)) {
-        if (resumeSeq == batch.firstSeq() && batch.identity() != null) {
-          put(RECEIPT, batch.identity(), batch.receipt(), resumeSeq, batch.agedFromMs());
-        }
-        if (recent.hasIds(resumeSeq)) {
-          events.forEachOriginal(resumeSeq, endSeq, this::take);
-        }
+      takeKey(batch, resumeSeq);
+      if (batch.stream().equals(stream) && recent.hasIds(resumeSeq)) {
+        events.forEachOriginal(resumeSeq, endSeq, this::take);
       }
       resumeSeq = endSeq;
     }
@@ -256,10 +268,10 @@ final class OldIds implements Heir {
     return (kinds >>> kind & 1) != 0 && !rows.isEmpty();
   }
 
-  /** Whether a row has brought this id whose age counts from this instant or a later one. */
-  boolean has(RowId id, long floorMs) {
+  /** Whether a row has brought this id that may still be repeated. */
+  boolean has(RowId id, IdTerm term) {
     AgingRows.Found found = hasAny(BROUGHT) ? rows.get(keyOf(id)) : null;
-    return found != null && skipToRest(found) >= floorMs;
+    return found != null && term.mayBeRepeated(skipToRest(found));
   }
 
   boolean hasUniqueIds() {
@@ -286,10 +298,10 @@ final class OldIds implements Heir {
         in.readLong());
   }
 
-  Optional<Receipt> receiptFor(Batch.Identity identity, long floorMs) {
+  Optional<Receipt> receiptFor(Batch.Identity identity, IdTerm term) {
     for (int kind : new int[] {WHOLE_RECEIPT, RECEIPT}) {
       AgingRows.Found found = hasAny(kind) ? rows.get(keyOf(kind, identity)) : null;
-      if (found != null && skipToRest(found) >= floorMs) {
+      if (found != null && term.mayBeRepeated(skipToRest(found))) {
         boolean isSame = found.value().readLong() == identity.body();
         Receipt.Saved saved = (Receipt.Saved) BatchCodec.readReceipt(found.value());
         return Optional.of(isSame ? saved : new Receipt.KeyReused(saved.count()));

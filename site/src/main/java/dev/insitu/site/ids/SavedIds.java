@@ -34,13 +34,7 @@ import org.jspecify.annotations.Nullable;
  * all follow the proposer's last checkpoint, so members agree wherever they began to replay.
  */
 public final class SavedIds {
-  /**
-   * An id is in force for its stream's lateness, from the later of its event's saving and its time.
-   * It can be found so much longer after its saving: an event may be dated ahead, and a batch wait.
-   */
-  static final long SLACK_MS = 5 * Time.EARLIEST_MS;
-
-  private static final long FOUND_MS = Time.REMEMBERED_MS + SLACK_MS;
+  private static final long FOUND_MS = Time.REMEMBERED_MS + IdTerm.SLACK_MS;
 
   private final EventStore store;
   private final PagedLog pages;
@@ -97,7 +91,7 @@ public final class SavedIds {
     List<Heir> heirs = new ArrayList<>(0);
     for (OldIds old : oldByStream.values()) {
       if (old.isNeeded(closedMs)) {
-        old.skipTo(idsOf(old.stream).firstSeq(), forgottenMs);
+        old.skipTo(idsOf(old.stream).firstSeq(), forgottenMs, termOf(old.stream, closedMs));
         heirs.add(old);
       }
     }
@@ -110,11 +104,9 @@ public final class SavedIds {
     oldByStream.values().forEach(old -> old.enter(incarnationSinceMs));
   }
 
-  /** An id has expired if its event was both saved and dated earlier. */
-  private long inForceFromMs(String stream, long closedMs) {
-    return Schema.named(stream, streams)
-        .map(it -> it.lateness().heldFromMs(closedMs))
-        .orElse(closedMs - Time.REMEMBERED_MS);
+  private IdTerm termOf(String stream, long closedMs) {
+    return new IdTerm(
+        Schema.named(stream, streams).map(Schema::lateness).orElse(Lateness.USUAL), closedMs);
   }
 
   public void adopt(Message.Catalog catalog) {
@@ -153,7 +145,9 @@ public final class SavedIds {
     Rows rows = rowsWithIds(batch, notes.marks());
     if (rows == null && notes.hasUntimelyRows()) {
       return new Entry.Answered(new Receipt.Overtaken());
-    } else if (rows == null) {
+    }
+    rows = rows == null ? rowsOfDoubtfulKey(batch, notes.marks()) : rows;
+    if (rows == null) {
       Receipt.Skipped skipped = new Receipt.Skipped(0, notes.rejected());
       return new Entry.Fresh(
           batch, notes.rejected().isEmpty() ? null : sifting(RowMarks.NONE, skipped));
@@ -167,7 +161,7 @@ public final class SavedIds {
             idsOf(rows),
             oldByStream.get(rows.stream().name()),
             store,
-            inForceFromMs(rows.stream().name(), closedMs));
+            termOf(rows.stream().name(), closedMs));
     sieve.run(notes.skipsBadRows() || rows.events().header().bookmark() != null);
     Rejections rejected = notes.rejected().with(sieve.rejected);
     if (!rejected.isEmpty() && !notes.skipsBadRows()) {
@@ -248,9 +242,7 @@ public final class SavedIds {
    */
   public Optional<Receipt> oldReceiptFor(Batch.Identity identity, long closedMs) {
     return oldByStream.values().stream()
-        .flatMap(
-            old ->
-                old.receiptFor(identity, inForceFromMs(old.stream, closedMs) - SLACK_MS).stream())
+        .flatMap(old -> old.receiptFor(identity, termOf(old.stream, closedMs)).stream())
         .findFirst();
   }
 
@@ -291,7 +283,22 @@ public final class SavedIds {
     pages.discardBefore(Math.min(pages.end(), position));
     oldByStream
         .values()
-        .forEach(old -> old.expireBefore(inForceFromMs(old.stream, closedMs) - SLACK_MS));
+        .forEach(old -> old.expireBefore(termOf(old.stream, closedMs).foundFromMs()));
+  }
+
+  /** The rows of a batch without ids, if the site may have forgotten its idempotency key. */
+  private @Nullable Rows rowsOfDoubtfulKey(byte[] batch, RowMarks marks) {
+    if (oldByStream.isEmpty()) {
+      return null;
+    }
+    EncodedEvents events = new EncodedEvents("", batch);
+    Schema stream = store.columnsOf(events.encodedStream());
+    OldIds old = oldByStream.get(stream.name());
+    return old != null
+            && events.header().identity() != null
+            && old.mayHaveForgotten(events.header().oldestMs())
+        ? new Rows(events, stream, List.of(), marks)
+        : null;
   }
 
   private @Nullable Rows rowsWithIds(byte[] batch, RowMarks marks) {

@@ -27,7 +27,7 @@ final class Sieve {
   private final @Nullable OldIds old;
   private final EventStore store;
   private final long shiftMs;
-  private final long expiredBeforeMs;
+  private final IdTerm term;
   private final long[] hashes;
 
   /** The new rows so far. */
@@ -41,21 +41,20 @@ final class Sieve {
   private @Nullable Event event;
   private @Nullable String conflict;
 
-  /** An id has expired if its event was both saved and dated before {@code expiredBeforeMs}. */
   Sieve(
       Rows rows,
       RowNotes notes,
       StreamIds saved,
       @Nullable OldIds old,
       EventStore store,
-      long expiredBeforeMs) {
+      IdTerm term) {
     this.old = old;
     this.rows = rows;
     this.notes = notes;
     this.saved = saved;
     this.store = store;
     this.shiftMs = rows.events().header().shiftMs();
-    this.expiredBeforeMs = expiredBeforeMs;
+    this.term = term;
     this.hashes = rows.hashes();
     this.own = new IdTable(0, rows.size());
   }
@@ -88,9 +87,9 @@ final class Sieve {
 
   private boolean mayBeForgotten() {
     return old != null
-        && rows.events().header().oldestMs() < old.knownFromMs()
-        && rows.hasId(row)
-        && event().time() < old.knownFromMs();
+        && old.mayHaveForgotten(rows.events().header().oldestMs())
+        && (rows.hasId(row) || rows.events().header().identity() != null)
+        && old.mayHaveForgotten(event().time());
   }
 
   private boolean isRepeat() {
@@ -101,7 +100,7 @@ final class Sieve {
     if (seq >= 0) {
       guess = seq + 1;
       return true;
-    } else if (id != null && old != null && old.has(id, expiredBeforeMs - SavedIds.SLACK_MS)) {
+    } else if (id != null && old != null && old.has(id, term)) {
       return true;
     } else if (!rows.isUnique()) {
       return id != null && own.anyMatch(hashes[row], it -> id.equals(rows.marks().id((int) it)));
@@ -113,7 +112,7 @@ final class Sieve {
 
   private boolean repeatsOld(OldIds ids) {
     OldIds.Trace earlier = ids.find(rows.unique(), rows.stream(), event());
-    if (earlier == null || earlier.agedFromMs() < expiredBeforeMs - SavedIds.SLACK_MS) {
+    if (earlier == null || !term.mayBeRepeated(earlier.agedFromMs())) {
       return false;
     }
     // A batch with fewer columns than the earlier one can't be compared, and is never saved twice.
@@ -166,7 +165,7 @@ final class Sieve {
   /** For a saved event with the row's id, whose age counts from an instant. */
   private boolean repeats(
       long publicSeq, long fromMs, boolean wasTimed, Optional<String> difference) {
-    boolean isInForce = fromMs >= expiredBeforeMs;
+    boolean isInForce = term.isInForce(fromMs);
     if (difference.isPresent() && isInForce) {
       noteConflict("the saved event " + publicSeq, difference.get());
     }

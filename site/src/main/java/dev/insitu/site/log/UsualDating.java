@@ -13,19 +13,27 @@ import java.util.List;
  */
 public final class UsualDating implements EventStore.Dating {
   private final List<Schema> rowTypes;
+  private final List<Schema> streams;
 
   /** Any rule that comes later is at least as late as its streams. */
   UsualDating(Collection<Lane> lanes, List<Schema> streams) {
-    rowTypes = lanes.isEmpty() ? streams : lanes.stream().map(Lane::stream).distinct().toList();
+    this.rowTypes =
+        lanes.isEmpty() ? streams : lanes.stream().map(Lane::stream).distinct().toList();
+    this.streams = streams;
   }
 
+  /** An event that no lane reads has no window that could expire before the event itself. */
   @Override
   public long asUsualMs(String stream, long timeMs) {
     long leastMs = Long.MAX_VALUE;
     for (Schema rows : rowTypes) {
       leastMs = rows.reads(stream) ? Math.min(leastMs, rows.asUsualMs(timeMs)) : leastMs;
     }
-    return leastMs < Long.MAX_VALUE ? leastMs : rowTypes.isEmpty() ? timeMs : leastMs(timeMs);
+    return leastMs < Long.MAX_VALUE
+        ? leastMs
+        : Schema.named(stream, streams)
+            .map(own -> Math.max(own.asUsualMs(timeMs), leastMs(timeMs)))
+            .orElse(timeMs);
   }
 
   /** For an event of any stream. A site that knows of no stream has none, and so owes the least. */

@@ -6,6 +6,11 @@ import dev.insitu.ingest.Rejections;
 import dev.insitu.rules.Lateness;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import net.jqwik.api.ForAll;
+import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 /** What a site knows of a late stream's rows once its log has dropped them. */
@@ -81,6 +86,76 @@ class OldIdsTest {
 
     assertThat(refusalOf(row)).contains("is too old");
     assertThat(site.members[0].savedEvents()).isEqualTo(1);
+  }
+
+  @Test
+  void soDoesItWithABatchThatHasOnlyAKey() {
+    site = new SiteOfThree(PLAIN, IdLimits.USUAL);
+    long raisedMs = site.nowMs;
+    String row = "time,id,n\n%d,a,1\n".formatted(raisedMs);
+    saved(site.batch(row, 1L, 0, false));
+    site.pass(2 * HOUR_MS);
+
+    raise(raisedMs);
+
+    Receipt.Refused refused = (Receipt.Refused) site.save(1, site.batch(row, 1L, 0, false));
+    assertThat(refused.rows().rows().get(0).reason()).contains("is too old");
+    assertThat(saved(site.batch(row, null, 0, false)).count()).isEqualTo(1);
+  }
+
+  @Test
+  void butAKeyThatItsLogStillHadGetsTheFirstAnswer() {
+    site = new SiteOfThree(PLAIN, IdLimits.USUAL);
+    long raisedMs = site.nowMs;
+    Receipt first = saved(site.batch("id,n\na,1\n", 1L, 0, false));
+    site.pass(67 * MINUTE_MS);
+
+    raise(raisedMs);
+    site.pass(2 * HOUR_MS);
+    outliveTheLog();
+
+    assertThat(saved(site.batch("id,n\na,1\n", 1L, 0, false))).isEqualTo(first);
+  }
+
+  @Test
+  void afterALoweringOnlyTheEarlierIdsAndKeysKeepTheLongerLateness() {
+    site = new SiteOfThree(UNIQUE + LATE, IdLimits.USUAL);
+    site.save("id,n\nbefore,1\n");
+    Lateness lowered = site.stream.lateness().changed(HOUR_MS, site.nowMs, site.nowMs + MINUTE_MS);
+    site.adopt(site.stream.withLateness(lowered));
+    site.pass(10 * MINUTE_MS);
+    saved(site.batch("id,n\nafter,1\n", 1L, 0, false));
+
+    site.pass(90 * MINUTE_MS);
+
+    assertThat(refusalOf("id,n\nbefore,2\n")).contains("has another value");
+    assertThat(saved(site.batch("id,n\nafter,2\n", 1L, 0, false)).count()).isEqualTo(1);
+  }
+
+  /** The site hears of each change at once, or up to three hours late. */
+  @Property(tries = 12)
+  void noChangeOfTheLatenessGetsARepeatSaved(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    boolean isUnique = random.nextBoolean();
+    site = new SiteOfThree(isUnique ? UNIQUE : PLAIN, IdLimits.USUAL);
+    List<String> rows = new ArrayList<>();
+    long changedMs = site.nowMs;
+    for (int step = 0; step < 12; step++) {
+      if (random.nextInt(3) == 0) {
+        changedMs = random.nextLong(Math.max(changedMs, site.nowMs - 3 * HOUR_MS), site.nowMs + 1);
+        long lateMs = HOUR_MS * random.nextInt(1, 6);
+        site.adopt(
+            site.stream.withLateness(
+                site.stream.lateness().changed(lateMs, changedMs, changedMs + MINUTE_MS)));
+      }
+      rows.add("time,id,n\n%d,a%d,1\n".formatted(site.nowMs + random.nextLong(MINUTE_MS), step));
+      for (int row = 0; row < rows.size(); row++) {
+        Long key = isUnique ? null : Long.valueOf(row);
+        site.save(0, site.batch(rows.get(row), key, 0, true));
+      }
+      assertThat(site.members[0].savedEvents()).isEqualTo(rows.size());
+      site.pass(random.nextLong(70 * MINUTE_MS));
+    }
   }
 
   private void raise(long fromMs) {
