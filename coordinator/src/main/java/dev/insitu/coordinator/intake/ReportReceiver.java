@@ -351,6 +351,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     } else if (next instanceof Reports reports && awaitsRewind(stream, reports)) {
       return true;
     }
+    frontiers.onCatalog(stream, next.catalog(), nowMs);
     boolean admitted =
         dispatcher.quota().admits(stream, next, SiteQuota.bytesOf(next.statements()), nowMs);
     if (next instanceof Reports) {
