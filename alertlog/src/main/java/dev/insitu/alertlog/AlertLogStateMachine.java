@@ -184,8 +184,9 @@ public final class AlertLogStateMachine {
    * Takes the next committed entry, and skips whatever of it a snapshot has already brought.
    *
    * <p>A command that fails here would fail on every replica, and again at every replay. So it is
-   * left without effect, and its failure is returned. This throws only for what concerns one
-   * replica alone: a failed store, a lack of memory, or a command that this build does not know.
+   * applied in a lesser way if it has one, as an alert does, and else left without effect. Its
+   * failures are returned. This throws only for what concerns one replica alone: a failed store, a
+   * lack of memory, or a command that this build does not know.
    */
   public List<RuntimeException> apply(long index, byte[] entry) {
     if (index <= appliedIndex) {
@@ -204,17 +205,9 @@ public final class AlertLogStateMachine {
       store.write(skip);
     }
     for (int done = (int) appliedCommands + 1; done <= commands.size(); done++) {
-      Batch batch = new Batch();
-      try {
-        router.apply(batch, commands.get(done - 1));
-      } catch (UncheckedIOException | UnknownFormatException ownFailure) {
-        throw ownFailure;
-      } catch (RuntimeException failure) {
-        failures.add(failure);
-        // The store has nothing of this command, but the heap may have a part.
-        batch = new Batch();
-        load();
-      }
+      Optional<Command> previous =
+          done == 1 ? Optional.empty() : Optional.of(commands.get(done - 2));
+      Batch batch = writesOf(previous, commands.get(done - 1), failures);
       batch.put(
           STATE,
           POSITION_ROW,
@@ -226,6 +219,25 @@ public final class AlertLogStateMachine {
     appliedCommands = 0;
     appliedIndex = index;
     return failures;
+  }
+
+  /** Tries the ways to apply a command, until one does not throw. */
+  private Batch writesOf(
+      Optional<Command> previous, Command command, List<RuntimeException> failures) {
+    for (CommandRouter.Way<Command> way : router.waysOf(command)) {
+      Batch batch = new Batch();
+      try {
+        way.apply(batch, previous, command);
+        return batch;
+      } catch (UncheckedIOException | UnknownFormatException ownFailure) {
+        throw ownFailure;
+      } catch (RuntimeException failure) {
+        failures.add(failure);
+        // The store has nothing of this command, but the heap may have a part.
+        load();
+      }
+    }
+    return new Batch();
   }
 
   /** The index of the last entry that is wholly applied, or -1. */

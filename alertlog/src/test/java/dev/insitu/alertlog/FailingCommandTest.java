@@ -1,9 +1,12 @@
 package dev.insitu.alertlog;
 
 import static dev.insitu.alertlog.TestLog.alert;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.alertlog.records.AlertFilter;
+import dev.insitu.alertlog.records.AlertPage;
 import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.alertlog.store.KeyValueStore;
 import dev.insitu.alertlog.store.KeyValueStore.Batch;
@@ -11,6 +14,7 @@ import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.RaiseLevel;
 import java.io.IOException;
@@ -27,8 +31,14 @@ class FailingCommandTest {
     private final KeyValueStore rows = new InMemoryStore();
     @Nullable RuntimeException trap;
 
+    /** Reading a row whose key begins so always throws. */
+    @Nullable String failsAt;
+
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
+      if (failsAt != null && new String(key, UTF_8).startsWith(failsAt)) {
+        throw new IllegalStateException("a bug");
+      }
       return rows.get(table, key);
     }
 
@@ -78,6 +88,81 @@ class FailingCommandTest {
       assertThat(state.records().nextOffset()).isEqualTo(3);
       assertThat(state.appliedIndex()).isEqualTo(2);
     }
+  }
+
+  private static void failToFile(TestLog log, String key) {
+    log.state.extend(
+        parts -> {
+          parts
+              .alerts()
+              .addListener(
+                  (batch, offset, alert) -> {
+                    if (alert.key().equals(key)) {
+                      throw new IllegalStateException("a bug");
+                    }
+                  });
+          return router -> {};
+        });
+  }
+
+  private static List<RuntimeException> apply(TestLog log, Command command) {
+    return log.state.apply(log.state.appliedIndex() + 1, CommandCodec.encode(List.of(command)));
+  }
+
+  @Test
+  void anAlertWhoseListenerThrowsIsPublishedOnce() {
+    failToFile(log, "+1");
+
+    assertThat(apply(log, alert("each", "+1", 0))).hasSize(1);
+    assertThat(apply(log, alert("each", "+1", 0))).isEmpty();
+    assertThat(log.readAll(AlertFilter.ALL, 0, 10))
+        .extracting(AlertPage.Item::record)
+        .containsExactly(alert("each", "+1", 0));
+  }
+
+  @Test
+  void atLevel15ItIsSkippedAsTheEarlierReleaseDoes() {
+    TestLog old = new TestLog(new InMemoryStore(), FeatureLevel.V15);
+    failToFile(old, "+1");
+
+    assertThat(apply(old, alert("each", "+1", 0))).hasSize(1);
+    assertThat(old.state.records().nextOffset()).isZero();
+  }
+
+  @Test
+  void anAlertWhoseActionThrowsIsPublishedAndSaysThatItHasNotActed() {
+    String rule = TestLog.SCRIPT.rules().get(0).text().replace("each", "acts").replace(";", "");
+    apply(log, new Command.PutRule(rule + " THEN ADD KEY TO LIST barred;", 1));
+    apply(log, TestLog.activation(log.state, "acts", 2));
+    store.failsAt = "list";
+
+    assertThat(apply(log, alert("acts", "+1", 3))).isNotEmpty();
+    assertThat(log.state.records().find(0))
+        .map(record -> ((Command.Alert) record).action())
+        .map(ActionOutcome::getResult)
+        .contains(ActionOutcome.Result.LIST_UNAVAILABLE);
+  }
+
+  @Test
+  void anAlertThatCannotBePublishedLeavesOneGapOverAllThatItStandsFor() {
+    long endMs = 100 * TestLog.DAY_MS;
+    log.state
+        .records()
+        .onAppend(
+            record -> {
+              if (record instanceof Command.Alert) {
+                throw new IllegalStateException("a bug");
+              }
+            });
+
+    assertThat(apply(log, alert("monthly", "+1", endMs))).isNotEmpty();
+    assertThat(apply(log, alert("monthly", "+1", endMs))).isEmpty();
+    long quietMs = 30 * TestLog.DAY_MS;
+    assertThat(log.readAll(AlertFilter.ALL, 0, 10))
+        .extracting(AlertPage.Item::record)
+        .containsExactly(
+            new Command.Gap(
+                Command.Gap.ALL_SITES, endMs - quietMs, endMs + quietMs, endMs, "monthly"));
   }
 
   @Test

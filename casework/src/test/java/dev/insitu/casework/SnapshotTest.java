@@ -13,6 +13,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.protocol.message.SentCommands.SentEvent;
+import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import java.util.ArrayList;
@@ -30,6 +31,7 @@ class SnapshotTest {
   private static final int STEPS = 40;
 
   private final Random random = new Random(1);
+  private final Random premises = new Random(2);
   private final List<KeyValueStore.Batch> batches = new ArrayList<>();
   private final KeyValueStore whole = new InMemoryStore();
 
@@ -38,7 +40,11 @@ class SnapshotTest {
     TestLog log = new TestLog(Casework::openLog, new RecordingStore());
     for (int step = 0; step < STEPS; step++) {
       long nowMs = step * STEP_MS;
-      log.apply(Stream.generate(() -> command(nowMs)).limit(6).toArray(Command[]::new));
+      log.apply(
+          Stream.generate(() -> command(nowMs))
+              .limit(6)
+              .flatMap(this::withPremise)
+              .toArray(Command[]::new));
     }
 
     assertThat(heldWindows(log.state)).isNotEmpty();
@@ -52,6 +58,18 @@ class SnapshotTest {
       assertThat(rows(copy)).isEqualTo(rows(whole));
       assertThat(heap(restored)).isEqualTo(heap(log.state));
     }
+  }
+
+  /** Half of the alerts get one, and some of those hold. */
+  private Stream<Command> withPremise(Command command) {
+    if (!(command instanceof Command.Alert alert) || premises.nextBoolean()) {
+      return Stream.of(command);
+    }
+    CommandBody.Builder premise =
+        alert.revision()
+            ? CommandBody.newBuilder().setRevises(premises.nextInt(20))
+            : CommandBody.newBuilder().setFollowsMs(alert.endMs() - STEP_MS);
+    return Stream.of(new Command.Envelope(premise.build()), command);
   }
 
   private Command command(long nowMs) {

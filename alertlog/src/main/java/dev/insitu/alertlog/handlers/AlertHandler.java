@@ -12,6 +12,7 @@ import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.alertlog.sites.HeardHandler;
 import dev.insitu.alertlog.sites.SettledBeats;
 import dev.insitu.alertlog.sites.SiteTable;
+import dev.insitu.alertlog.store.ChangeGuard;
 import dev.insitu.alertlog.store.CommandRouter;
 import dev.insitu.alertlog.store.KeyValueStore;
 import dev.insitu.alertlog.store.KeyValueStore.Batch;
@@ -36,7 +37,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 
@@ -62,6 +62,14 @@ public final class AlertHandler implements StateHandler {
   /** The rows swept with each {@code Settled}, so that an idle log shrinks too. */
   private static final int IDLE_SWEEP_ROWS = 8192;
 
+  /** Stands in for an action that has thrown. */
+  private static final Actor IDLE =
+      (batch, offset, alert, action) ->
+          ActionOutcome.newBuilder()
+              .setList(action.list())
+              .setResult(ActionOutcome.Result.LIST_UNAVAILABLE)
+              .build();
+
   private final Topology topology;
   private final KeyValueStore store;
   private final RecordLog records;
@@ -76,12 +84,6 @@ public final class AlertHandler implements StateHandler {
   private final AlertedEndsIndex alerted;
   private final UnrevisedAlerts unrevised;
   private final CountedEvents counted;
-
-  /** The offset that the next command, a revision, is meant to replace, or -1 for any. */
-  private long revised = -1;
-
-  /** The end of the alert that the next command, a later alert of that key, counts on. */
-  private OptionalLong followsMs = OptionalLong.empty();
 
   public AlertHandler(
       Topology topology,
@@ -115,11 +117,17 @@ public final class AlertHandler implements StateHandler {
 
   @Override
   public void register(CommandRouter router) {
-    router.on(Command.Alert.class, this::add);
-    router.on(CommandBody.KindCase.REVISES, (batch, body) -> revised = body.getRevises());
-    router.on(
-        CommandBody.KindCase.FOLLOWS_MS,
-        (batch, body) -> followsMs = OptionalLong.of(body.getFollowsMs()));
+    router.onFirstOf(
+        Command.Alert.class,
+        List.of(
+            (batch, previous, alert) -> add(batch, previous, alert, actor, listeners),
+            lesser((batch, previous, alert) -> add(batch, previous, alert, actor, List.of())),
+            lesser((batch, previous, alert) -> add(batch, previous, alert, IDLE, listeners)),
+            lesser((batch, previous, alert) -> add(batch, previous, alert, IDLE, List.of())),
+            lesser(this::addGapInstead)));
+    // These are premises, which the alert that follows reads from the entry.
+    router.on(CommandBody.KindCase.REVISES, (batch, body) -> {});
+    router.on(CommandBody.KindCase.FOLLOWS_MS, (batch, body) -> {});
     router.on(Command.Counted.class, counted::add);
     router.on(Command.Trim.class, (batch, trim) -> records.trimBefore(batch, trim.firstOffset()));
   }
@@ -196,8 +204,24 @@ public final class AlertHandler implements StateHandler {
         alert.unheard().stream().filter(site -> gaps.removedMs(site) == Time.MAX_TIME).toList());
   }
 
-  private void add(Batch batch, Command.Alert alert) {
-    if (alert.revision() ? replacesLast(batch, alert) : addIfNew(batch, alert)) {
+  /** A way for an alert that has met a bug. Below level 16, every replica skips such an alert. */
+  private CommandRouter.Way<Command.Alert> lesser(CommandRouter.Way<Command.Alert> way) {
+    return (batch, previous, alert) -> {
+      if (catalog.ruleSet().catalog().level().allows(FeatureLevel.V16)) {
+        way.apply(batch, previous, alert);
+      }
+    };
+  }
+
+  private void add(
+      Batch batch,
+      Optional<Command> previous,
+      Command.Alert alert,
+      Actor acting,
+      List<Listener> told) {
+    if (alert.revision()
+        ? replacesLast(batch, previous, alert)
+        : addIfNew(batch, previous, alert)) {
       Command.Alert record = alert.withSeats(Command.Alert.ANY_SEATS).withAction(null);
       if (Shadow.isShadow(alert.rule())) {
         if (isOfLevel12() && !record.unheard().isEmpty()) {
@@ -207,23 +231,53 @@ public final class AlertHandler implements StateHandler {
         catalog.rulebook().noteAlerted(batch, record);
         records.append(batch, record);
       } else {
-        publish(batch, record.revision() ? record : acted(batch, record));
+        publish(batch, record.revision() ? record : acted(batch, record, acting), told);
       }
     }
   }
 
-  private boolean replacesLast(Batch batch, Command.Alert revision) {
-    long offset = revised;
-    revised = -1;
+  /** The match counts as answered, or else its owner would propose it for ever. */
+  private void addGapInstead(Batch batch, Optional<Command> previous, Command.Alert alert) {
+    AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
+    if (alert.revision() ? !replacesLast(batch, previous, alert) : ends.contains(alert.endMs())) {
+      return;
+    }
+    long reachMs = 0;
+    if (!alert.revision()) {
+      alerted.add(batch, ends, alert.endMs());
+      reachMs = catalog.ruleSet().history().of(alert.rule()).reachMs();
+    }
+    records.append(
+        batch,
+        new Command.Gap(
+            Command.Gap.ALL_SITES,
+            alert.endMs() - reachMs,
+            alert.endMs() + reachMs,
+            alert.raisedAtMs(),
+            alert.rule()));
+  }
+
+  private static Optional<CommandBody> premise(
+      Optional<Command> previous, CommandBody.KindCase kind) {
+    return previous.filter(it -> CommandRouter.kindOf(it) == kind).map(ChangeGuard::bodyOf);
+  }
+
+  /** Its premise is the offset of the record that it is meant to replace. */
+  private boolean replacesLast(Batch batch, Optional<Command> previous, Command.Alert revision) {
+    long offset =
+        premise(previous, CommandBody.KindCase.REVISES).map(CommandBody::getRevises).orElse(-1L);
     return sites.knowsAllSites(revision.seats())
         && (offset < 0 || unrevised.isLastAt(revision, offset))
         && unrevised.removeIfRevised(batch, revision);
   }
 
-  private boolean addIfNew(Batch batch, Command.Alert alert) {
+  /** Its premise is the end of an earlier alert of its key, on which it counts. */
+  private boolean addIfNew(Batch batch, Optional<Command> previous, Command.Alert alert) {
     AlertedEnds ends = alertedEnds(alert.rule(), alert.key());
-    boolean isInTurn = followsMs.isEmpty() || ends.contains(followsMs.getAsLong());
-    followsMs = OptionalLong.empty();
+    boolean isInTurn =
+        premise(previous, CommandBody.KindCase.FOLLOWS_MS)
+            .map(body -> ends.contains(body.getFollowsMs()))
+            .orElse(true);
     if (!isInTurn || !isDue(alert, sent::contradictsSinceFence, ends)) {
       return false;
     }
@@ -234,20 +288,20 @@ public final class AlertHandler implements StateHandler {
     return true;
   }
 
-  private Command.Alert acted(Batch batch, Command.Alert alert) {
+  private Command.Alert acted(Batch batch, Command.Alert alert, Actor acting) {
     return ruleOf(alert)
         .flatMap(Rule::action)
         .filter(action -> catalog.ruleSet().catalog().level().allows(FeatureLevel.V15))
-        .map(action -> alert.withAction(actor.act(batch, records.written(), alert, action)))
+        .map(action -> alert.withAction(acting.act(batch, records.written(), alert, action)))
         .orElse(alert);
   }
 
-  private void publish(Batch batch, Command.Alert alert) {
+  private void publish(Batch batch, Command.Alert alert, List<Listener> told) {
     if (!alert.unheard().isEmpty()) {
       unrevised.add(batch, records.written(), alert);
     }
     sent.format8().onPublished(records.written(), alert);
-    listeners.forEach(listener -> listener.onPublishing(batch, records.written(), alert));
+    told.forEach(listener -> listener.onPublishing(batch, records.written(), alert));
     catalog.rulebook().noteAlerted(batch, alert);
     records.append(batch, alert);
     // A revision may be as of a beat that only its returning site has closed.

@@ -5,13 +5,23 @@ import dev.insitu.protocol.codec.UnknownFormatException;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.CommandBody;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 
 /** Takes each command to the one {@link StateHandler} that applies its kind. */
 public final class CommandRouter {
-  private final Map<Object, BiConsumer<Batch, Command>> actions = new HashMap<>();
+  /** One way to apply a command. */
+  public interface Way<C extends Command> {
+    /**
+     * @param previous the command before it in its entry. A crash or a snapshot may come between
+     *     the two, so no handler may remember it instead.
+     */
+    void apply(Batch batch, Optional<Command> previous, C command);
+  }
+
+  private final Map<Object, List<Way<Command>>> ways = new HashMap<>();
   private final Map<Object, ChangeGuard> guards = new HashMap<>();
 
   /** A value that all commands of one kind share. */
@@ -27,6 +37,16 @@ public final class CommandRouter {
 
   public void on(CommandBody.KindCase kind, BiConsumer<Batch, CommandBody> action) {
     add(kind, (batch, command) -> action.accept(batch, ((Command.Envelope) command).body()));
+  }
+
+  /** The first way is the usual one. Each other is tried if the one before it has thrown. */
+  public <C extends Command> void onFirstOf(Class<C> kind, List<Way<C>> inOrder) {
+    addWays(
+        kind,
+        inOrder.stream()
+            .<Way<Command>>map(
+                way -> (batch, previous, command) -> way.apply(batch, previous, kind.cast(command)))
+            .toList());
   }
 
   /** Names the guard that decides whether a client's commands of these kinds take effect. */
@@ -45,16 +65,25 @@ public final class CommandRouter {
   }
 
   private void add(Object kind, BiConsumer<Batch, Command> action) {
-    if (actions.put(kind, action) != null) {
+    addWays(kind, List.of((batch, previous, command) -> action.accept(batch, command)));
+  }
+
+  private void addWays(Object kind, List<Way<Command>> inOrder) {
+    if (ways.put(kind, inOrder) != null) {
       throw new IllegalStateException("two handlers apply " + kind);
     }
   }
 
+  /** Applies a command that is part of another, in the usual way. */
   public void apply(Batch batch, Command command) {
-    BiConsumer<Batch, Command> action = actions.get(kindOf(command));
-    if (action == null) {
+    waysOf(command).get(0).apply(batch, Optional.empty(), command);
+  }
+
+  public List<Way<Command>> waysOf(Command command) {
+    List<Way<Command>> known = ways.get(kindOf(command));
+    if (known == null) {
       throw new UnknownFormatException("how to apply " + kindOf(command));
     }
-    action.accept(batch, command);
+    return known;
   }
 }

@@ -6,6 +6,9 @@ import dev.insitu.alertlog.store.KeyValueStore.Batch;
  * Keeps one kind of the alert log's state, and applies the commands that change it. The thread that
  * applies the log makes all of these calls. What they write must follow from this replica's log
  * alone, but for the events that the {@code SentLog} fetches.
+ *
+ * <p>Nothing that decides a command may lie only on the heap. A replica may start from the store as
+ * it is after any write, even in the middle of an entry, and must then write what the others do.
  */
 public interface StateHandler {
   /** Names the commands that it applies. */

@@ -420,6 +420,7 @@ public final class Ordeal {
       actions = ActionCheck.run(world, history::breached);
       diary.accept("the alerts' actions were " + actions);
     }
+    CrashCheck.run(world.topology, world.alertLog.entries(), history::breached);
     listChanges.finish(history);
     readBack();
     Usage usage = Usage.sum(world.meter.minutes());

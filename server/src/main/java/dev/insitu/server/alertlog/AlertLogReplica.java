@@ -79,7 +79,10 @@ final class AlertLogReplica implements ReplicatedLog.Replica {
     tail.append(index, entry);
     for (RuntimeException failure : state.apply(index, entry)) {
       LOG.error(
-          "A command in entry {} can't be applied, so all coordinators skip it", index, failure);
+          "A command in entry {} has met a bug. All coordinators skip it, or only the part of an"
+              + " alert's work that fails",
+          index,
+          failure);
       // Tests run with assertions, and must not pass over this.
       assert false : failure;
     }
