@@ -127,6 +127,11 @@ public record LogSettings(
     return Objects.requireNonNull(members.get(member), member).get();
   }
 
+  /** Two members can work together only if they have the same. */
+  public long sharding() {
+    return shardSecret.fingerprint() + beatMs - Topology.DEFAULT_BEAT_MS;
+  }
+
   public List<String> others() {
     return members.keySet().stream().filter(name -> !name.equals(self)).sorted().toList();
   }

@@ -14,7 +14,7 @@ import dev.insitu.replication.jraft.CompactFrameCodec;
 import dev.insitu.replication.jraft.LatestSnapshot;
 import dev.insitu.replication.jraft.RaftNode;
 import dev.insitu.replication.jraft.SnapshotFiles;
-import dev.insitu.replication.jraft.SnapshotMender;
+import dev.insitu.replication.jraft.SnapshotServer;
 import dev.insitu.replication.peers.Call;
 import dev.insitu.replication.peers.Peers;
 import dev.insitu.transport.LinkCounters;
@@ -51,7 +51,7 @@ final class Member {
   private final LogStore store;
   private final Peers peers;
   private final Scrubber scrubber;
-  private final LatestSnapshot latestSnapshot;
+  private final SnapshotServer snapshotServer;
   private final FileScrubber snapshotScrubber;
   private final AtomicReference<Throwable> fault = new AtomicReference<>();
 
@@ -60,6 +60,11 @@ final class Member {
 
   private final ExecutorService workers =
       Executors.newCachedThreadPool(new DefaultThreadFactory("log-worker", true));
+
+  /** A transfer asks for many pieces at once, and a disk reads them best in their order. */
+  private final ExecutorService reader =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("snapshot-reader", true));
+
   private volatile Optional<RaftNode> raft = Optional.empty();
   private CompletableFuture<Boolean> caughtUp = CompletableFuture.completedFuture(false);
   private CompletableFuture<Void> scrub = CompletableFuture.completedFuture(null);
@@ -95,7 +100,10 @@ final class Member {
     barriers = new Barriers(appends, queue);
     scrubber =
         new Scrubber(store.log, () -> raft.map(RaftNode::appliedIndex).orElse(0L), this::fetch);
-    latestSnapshot = new LatestSnapshot(folder);
+    LatestSnapshot latestSnapshot = new LatestSnapshot(folder);
+    snapshotServer =
+        new SnapshotServer(
+            latestSnapshot, this::snapshot, () -> raft.ifPresent(RaftNode::onSnapshotServed));
     snapshotScrubber = new FileScrubber(latestSnapshot::replicaFiles, latestSnapshot::check);
     try {
       peers.setLogId(store.identity().id());
@@ -267,6 +275,7 @@ final class Member {
       store.syncMark();
       store.renewMarks();
       raft.orElseThrow().trimBefore(trimBefore.get());
+      raft.orElseThrow().dropUnusedFiles();
       scrubber.step();
       if (snapshotScrubber.step()) {
         SnapshotFiles.markChecked(store.folder);
@@ -292,20 +301,17 @@ final class Member {
       case READ_ENTRY ->
           CompletableFuture.supplyAsync(
               () -> scrubber.copyOf(ByteBuffer.wrap(body).getLong()), workers);
-      case READ_SNAPSHOT -> CompletableFuture.supplyAsync(() -> readSnapshot(body), workers);
+      case READ_SNAPSHOT -> CompletableFuture.supplyAsync(() -> readSnapshot(call, body), workers);
+      case READ_PIECE -> CompletableFuture.supplyAsync(() -> readSnapshot(call, body), reader);
       default ->
           raft.map(node -> node.serve(caller, call, body))
               .orElseGet(() -> Peers.refuse("this member has yet to hear from the others"));
     };
   }
 
-  private byte[] readSnapshot(byte[] request) {
+  private byte[] readSnapshot(Call call, byte[] request) {
     try {
-      return SnapshotMender.answer(
-          latestSnapshot,
-          request,
-          this::snapshot,
-          () -> raft.ifPresent(RaftNode::onSnapshotServed));
+      return snapshotServer.answer(call, request);
     } catch (IOException failure) {
       if (failure instanceof DamagedFileException) {
         fail(failure);
@@ -324,6 +330,10 @@ final class Member {
 
   void spare(Optional<String> name) {
     raft.ifPresent(node -> node.spare(name));
+  }
+
+  Optional<String> fetchProgress() {
+    return raft.flatMap(RaftNode::fetchProgress);
   }
 
   boolean hasLaggard() {
@@ -374,6 +384,7 @@ final class Member {
       Thread.currentThread().interrupt();
     } finally {
       workers.shutdown();
+      reader.shutdown();
       queue.lead(ApplyQueue.NOT_LEADING);
     }
   }

@@ -39,6 +39,8 @@ public final class RaftLog implements ReplicatedLog {
 
   private static final String STALLED = "this node's disk or its core has stalled";
 
+  private static final String CATCHING_UP = "this node is catching up with the others of its group";
+
   private static final String OTHER_LOG =
       "this member's disk holds another log than %s, and either may have the only copy of"
           + " acknowledged data, so empty no disk. Start all members on the disks of one log. To"
@@ -55,6 +57,7 @@ public final class RaftLog implements ReplicatedLog {
   private final LinkCounters counters = new LinkCounters();
   private volatile @Nullable Member member;
   private volatile @Nullable String failure;
+  private volatile Optional<SnapshotMender> mender = Optional.empty();
 
   /**
    * Starts this member, without waiting for the others.
@@ -139,6 +142,7 @@ public final class RaftLog implements ReplicatedLog {
   public boolean isCaughtUp() {
     return Optional.ofNullable(member)
         .filter(running -> running.gate.isOpen() && !running.monitor.isStalled())
+        .filter(running -> running.fetchProgress().isEmpty())
         .isPresent();
   }
 
@@ -207,6 +211,9 @@ public final class RaftLog implements ReplicatedLog {
   @Override
   public Optional<String> failure() {
     return Optional.ofNullable(failure)
+        .map(
+            reason ->
+                reason + mender.flatMap(SnapshotMender::progress).map(". It "::concat).orElse(""))
         .or(
             () ->
                 Optional.ofNullable(member)
@@ -231,12 +238,14 @@ public final class RaftLog implements ReplicatedLog {
                   + " Put back the disks that they last ran on, or accept the loss with 'insitu force-vote %s'")
               .formatted(String.join(" and ", lost), lost.get(0)));
     } else if (running.monitor.hasLeader() || running.monitor.unreachable().isEmpty()) {
+      Optional<String> fetched = running.fetchProgress();
+      if (fetched.isPresent()) {
+        return fetched.map(progress -> CATCHING_UP + ", and " + progress);
+      }
       return running.gate.isOpen() && running.monitor.hasLeader()
           ? Optional.empty()
           : Optional.of(
-              running.gate.isOpen()
-                  ? "this node's group is electing a leader"
-                  : "this node is catching up with the others of its group");
+              running.gate.isOpen() ? "this node's group is electing a leader" : CATCHING_UP);
     }
     List<String> absent = running.monitor.unreachable();
     String names = String.join(" and ", absent);
@@ -367,7 +376,8 @@ public final class RaftLog implements ReplicatedLog {
       queue.onSnapshotDamaged(damage);
       // No backup has a site's archives, so even damaged ones are kept.
       boolean keepsDamaged = !gates.apply(settings.members().size()).isRestorable();
-      new SnapshotMender(settings, folder, stopping).mend(counters, keepsDamaged);
+      mender = Optional.of(new SnapshotMender(settings, folder, stopping));
+      mender.orElseThrow().mend(counters, keepsDamaged);
       startMember();
     }
   }

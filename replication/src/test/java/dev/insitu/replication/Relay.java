@@ -41,6 +41,9 @@ final class Relay implements AutoCloseable {
   /** The next so many datagrams are lost. */
   final AtomicLong datagramsToLose = new AtomicLong();
 
+  /** It is cut once it has carried so many bytes. */
+  volatile long cutAfterBytes = Long.MAX_VALUE;
+
   private ServerSocket listener;
   private DatagramSocket datagramSocket;
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
@@ -153,7 +156,10 @@ final class Relay implements AutoCloseable {
     byte[] buffer = new byte[64 << 10];
     try {
       for (int count; (count = from.getInputStream().read(buffer)) > 0; ) {
-        bytes.addAndGet(count);
+        if (bytes.addAndGet(count) > cutAfterBytes) {
+          cutAfterBytes = Long.MAX_VALUE;
+          set(State.CUT);
+        }
         sends.incrementAndGet();
         onTheWay.put(new Chunk(System.nanoTime() + delayNanos, Arrays.copyOf(buffer, count)));
       }

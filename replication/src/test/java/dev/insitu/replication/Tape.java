@@ -47,6 +47,9 @@ final class Tape implements ReplicatedLog.Replica {
   /** What it keeps of trimmed entries. */
   volatile String carried = "";
 
+  /** Files that never change, which each snapshot links to, as one of a database does. */
+  volatile List<Path> tables = List.of();
+
   volatile boolean leading;
   BiConsumer<Long, String> onApply = (index, text) -> {};
 
@@ -115,6 +118,9 @@ final class Tape implements ReplicatedLog.Replica {
     try {
       Files.write(
           folder.resolve("tape"), entries.entrySet().stream().map(Object::toString).toList());
+      for (Path table : tables) {
+        Files.createLink(folder.resolve(table.getFileName()), table);
+      }
       return entries.isEmpty() ? 0 : entries.lastKey();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

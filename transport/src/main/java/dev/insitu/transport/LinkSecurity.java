@@ -87,14 +87,14 @@ public final class LinkSecurity {
   }
 
   /** A dialing end that names a server to the other, unless the name is empty. */
-  SslHandler newDialer(Channel channel, String serverName) {
+  public SslHandler newDialer(Channel channel, String serverName) {
     return serverName.isEmpty()
         ? newHandler(channel, true)
         : withTimeout(contexts.get().dialing().newHandler(channel.alloc(), serverName, -1));
   }
 
   /** The server that the dialing end has named, or an empty string. */
-  static String serverName(SslHandler handler) {
+  public static String serverName(SslHandler handler) {
     List<SNIServerName> names =
         ((ExtendedSSLSession) handler.engine().getSession()).getRequestedServerNames();
     return !names.isEmpty() && names.get(0) instanceof SNIHostName host ? host.getAsciiName() : "";

@@ -33,7 +33,12 @@ public class LogFolder {
     return root.resolve("damaged");
   }
 
-  /** Holds another member's snapshot until it is whole, and can replace a damaged one. */
+  /** Holds the files of another member's snapshot, until they have all come. */
+  public Path incoming() {
+    return root.resolve("incoming");
+  }
+
+  /** Where those become a snapshot that can replace a damaged one. */
   public Path mending() {
     return root.resolve("mending");
   }

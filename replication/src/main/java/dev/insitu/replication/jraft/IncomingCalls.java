@@ -39,6 +39,7 @@ final class IncomingCalls {
   private final RaftServerService raft;
   private final LogStore store;
   private final ElectionMonitor monitor;
+  private final SnapshotInstaller installer;
   private final Consumer<Throwable> onFailure;
   private final Executor workers;
   private final Supplier<LogPosition> applied;
@@ -54,6 +55,7 @@ final class IncomingCalls {
       Node node,
       LogStore store,
       ElectionMonitor monitor,
+      SnapshotInstaller installer,
       Supplier<LogPosition> applied,
       Executor workers,
       Consumer<Throwable> onFailure) {
@@ -61,6 +63,7 @@ final class IncomingCalls {
     this.raft = (RaftServerService) node;
     this.store = store;
     this.monitor = monitor;
+    this.installer = installer;
     this.applied = applied;
     this.workers = workers;
     this.onFailure = onFailure;
@@ -70,6 +73,10 @@ final class IncomingCalls {
   CompletableFuture<byte[]> serve(String caller, Call call, byte[] body) {
     if (monitor.isDiskStalled()) {
       return Peers.refuse("this member's disk has stalled");
+    }
+    if (call == Call.INSTALL_SNAPSHOT) {
+      return CompletableFuture.completedFuture(body)
+          .thenComposeAsync(order -> takeOrder(caller, order), workers);
     }
     RaftCall kind = RaftCall.of(call);
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
@@ -90,6 +97,28 @@ final class IncomingCalls {
     return answer;
   }
 
+  private CompletableFuture<byte[]> takeOrder(String leader, byte[] body) {
+    try {
+      InstallSnapshotRequest order = InstallSnapshotRequest.parseFrom(body);
+      LogPosition last = RaftCall.lastEntryOf(order);
+      refuseOtherHistory(order.getTerm(), prefix -> prefix.conflictsWith(last));
+      return installer.take(leader, order);
+    } catch (IOException refusal) {
+      return CompletableFuture.failedFuture(refusal);
+    }
+  }
+
+  /** Has the library install the snapshot that the {@link SnapshotInstaller} has fetched. */
+  static CompletableFuture<byte[]> install(Node node, InstallSnapshotRequest order) {
+    CompletableFuture<byte[]> answer = new CompletableFuture<>();
+    RpcRequestClosure done = new RpcRequestClosure(new Reply(answer));
+    Message atOnce = ((RaftServerService) node).handleInstallSnapshot(order, done);
+    if (atOnce != null) {
+      done.sendResponse(atOnce);
+    }
+    return answer;
+  }
+
   /** Returns null if the library will answer later. */
   private @Nullable Message handle(String caller, Message request, RpcRequestClosure done)
       throws IOException {
@@ -97,12 +126,8 @@ final class IncomingCalls {
       return append(caller, append, done);
     } else if (request instanceof RequestVoteRequest vote) {
       return vote(vote);
-    } else if (request instanceof InstallSnapshotRequest install) {
-      var meta = install.getMeta();
-      var last = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
-      refuseOtherHistory(install.getTerm(), prefix -> prefix.conflictsWith(last));
-      return raft.handleInstallSnapshot(install, done);
     } else if (request instanceof GetFileRequest file) {
+      // Only 0.8.0 fetches a snapshot so.
       onSnapshotServed();
       if (file.getOffset() == 0) {
         checkBeforeSending(file.getFilename());

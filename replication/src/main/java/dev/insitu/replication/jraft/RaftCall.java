@@ -50,6 +50,11 @@ record RaftCall(Call call, Message request, Message response) {
     return ALL.stream().filter(kind -> kind.request.equals(type)).findFirst().orElseThrow();
   }
 
+  static LogPosition lastEntryOf(InstallSnapshotRequest request) {
+    var meta = request.getMeta();
+    return new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
+  }
+
   static LogPosition lastEntryOf(RequestVoteRequest request) {
     return new LogPosition(request.getLastLogTerm(), request.getLastLogIndex());
   }

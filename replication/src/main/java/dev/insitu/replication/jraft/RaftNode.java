@@ -5,12 +5,14 @@ import com.alipay.sofa.jraft.NodeManager;
 import com.alipay.sofa.jraft.RaftServiceFactory;
 import com.alipay.sofa.jraft.conf.Configuration;
 import com.alipay.sofa.jraft.entity.PeerId;
+import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.entity.Task;
 import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import dev.insitu.replication.ApplyQueue;
 import dev.insitu.replication.LogSettings;
 import dev.insitu.replication.RaftLog;
+import dev.insitu.replication.disk.LogPosition;
 import dev.insitu.replication.disk.LogStore;
 import dev.insitu.replication.election.ElectionMonitor;
 import dev.insitu.replication.election.ElectionMonitor.Role;
@@ -39,6 +41,7 @@ public final class RaftNode {
   private final StateMachineBridge stateMachine;
   private final Followers followers;
   private final Node node;
+  private final SnapshotInstaller installer;
   private final IncomingCalls incoming;
   private final AtomicBoolean savingSnapshot = new AtomicBoolean();
 
@@ -59,15 +62,25 @@ public final class RaftNode {
     NodeOptions options = new OutgoingCalls.Options(settings, peers, monitor, followers);
     options.setInitialConf(new Configuration(idsOf(settings)));
     options.setFsm(stateMachine);
-    options.setServiceFactory(new StorageAdapter(store, onFailure));
+    FetchedSnapshots snapshots = new FetchedSnapshots(settings, store.folder.snapshots());
+    options.setServiceFactory(new StorageAdapter(store, snapshots, onFailure));
     options.setSnapshotUri(store.folder.snapshots().toString());
     configure(options, settings.profile());
     PeerId self = idOf(settings.self());
     NodeManager.getInstance().addAddress(self.getEndpoint());
     // The group's name stays in this process, where it only has to be unique.
     this.node = RaftServiceFactory.createRaftNode("run" + store.run, self);
+    this.installer =
+        new SnapshotInstaller(
+            settings,
+            store,
+            peers,
+            snapshots,
+            this::appliedIndex,
+            request -> IncomingCalls.install(node, request));
     this.incoming =
-        new IncomingCalls(node, store, monitor, stateMachine::applied, workers, onFailure);
+        new IncomingCalls(
+            node, store, monitor, installer, stateMachine::applied, workers, onFailure);
     if (!node.init(options)) {
       node.shutdown(null);
       throw new IOException("the Raft library could not start from these files");
@@ -103,7 +116,15 @@ public final class RaftNode {
     return new PeerId(member, 1);
   }
 
-  static List<PeerId> idsOf(LogSettings settings) {
+  static SnapshotMeta metaOf(LogSettings settings, LogPosition last) {
+    return SnapshotMeta.newBuilder()
+        .setLastIncludedIndex(last.index())
+        .setLastIncludedTerm(last.term())
+        .addAllPeers(idsOf(settings).stream().map(Object::toString).toList())
+        .build();
+  }
+
+  private static List<PeerId> idsOf(LogSettings settings) {
     return settings.members().keySet().stream().sorted().map(RaftNode::idOf).toList();
   }
 
@@ -201,7 +222,17 @@ public final class RaftNode {
     }
   }
 
-  /** Another member is fetching the latest snapshot, though not by way of the library. */
+  /** How far this member has come with a snapshot that it needs, if it needs one. */
+  public Optional<String> fetchProgress() {
+    return installer.progress();
+  }
+
+  /** Call it now and then while this member is caught up. */
+  public void dropUnusedFiles() throws IOException {
+    installer.dropUnusedFiles();
+  }
+
+  /** Another member is fetching the latest snapshot. */
   public void onSnapshotServed() {
     incoming.onSnapshotServed();
   }
@@ -225,6 +256,7 @@ public final class RaftNode {
   }
 
   public void awaitShutdown() throws InterruptedException {
+    installer.close();
     incoming.close();
     node.join();
   }

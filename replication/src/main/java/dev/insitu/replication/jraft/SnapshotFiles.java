@@ -1,5 +1,7 @@
 package dev.insitu.replication.jraft;
 
+import static dev.insitu.replication.transfer.ListedFile.MANIFEST;
+
 import com.alipay.sofa.jraft.entity.RaftOutter.SnapshotMeta;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.snapshot.Snapshot;
@@ -10,22 +12,20 @@ import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.replication.disk.FileScrubber;
 import dev.insitu.replication.disk.LogFolder;
 import dev.insitu.replication.disk.LogPosition;
+import dev.insitu.replication.transfer.ListedFile;
 import java.io.IOException;
-import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.zip.CRC32C;
 
 /**
  * Adds a manifest to each snapshot, with its position and the size and checksum of each of the
  * replica's files. The library neither syncs nor checks those files.
  */
 public final class SnapshotFiles {
-  private static final String MANIFEST = "log.manifest";
   private static final String UNCHECKED = "unchecked";
   private static final String REJECTED = "rejected";
   private static final long SMALL_BYTES = 4 << 20;
@@ -93,7 +93,7 @@ public final class SnapshotFiles {
   }
 
   /** Of a file with more bytes than this, only the size is checked. */
-  static LogPosition check(SnapshotReader reader, long mostBytes) throws IOException {
+  private static LogPosition check(SnapshotReader reader, long mostBytes) throws IOException {
     Path folder = Path.of(reader.getPath());
     SnapshotMeta meta = reader.load();
     var position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
@@ -170,14 +170,7 @@ public final class SnapshotFiles {
   }
 
   private static String lineOf(Path file) throws IOException {
-    CRC32C checksum = new CRC32C();
-    try (InputStream bytes = Files.newInputStream(file)) {
-      byte[] buffer = new byte[1 << 16];
-      for (int count; (count = bytes.read(buffer)) >= 0; ) {
-        checksum.update(buffer, 0, count);
-      }
-    }
-    return file.getFileName() + " " + Files.size(file) + " " + checksum.getValue();
+    return ListedFile.of(file).line();
   }
 
   /** The line that the previous snapshot has for a file, if the two share it by a link. */

@@ -180,12 +180,7 @@ final class StateMachineBridge extends StateMachineAdapter {
       throw new IllegalStateException(e.getMessage(), e);
     }
     // The library assumes that a snapshot ends at the last applied entry, unless it is told.
-    done.start(
-        SnapshotMeta.newBuilder()
-            .setLastIncludedIndex(position.index())
-            .setLastIncludedTerm(position.term())
-            .addAllPeers(RaftNode.idsOf(settings).stream().map(Object::toString).toList())
-            .build());
+    done.start(RaftNode.metaOf(settings, position));
     written = position;
     done.run(Status.OK());
   }
@@ -194,10 +189,9 @@ final class StateMachineBridge extends StateMachineAdapter {
   public boolean onSnapshotLoad(SnapshotReader reader) {
     try {
       Path folder = Path.of(reader.getPath());
-      // The snapshot that a member starts with has been checked already.
-      boolean checked = reader.load().getLastIncludedIndex() == store.snapshot().index();
-      LogPosition position =
-          checked ? store.snapshot() : SnapshotFiles.check(reader, Long.MAX_VALUE);
+      // A snapshot is checked before a member starts with it, and else while it is fetched.
+      SnapshotMeta meta = reader.load();
+      var position = new LogPosition(meta.getLastIncludedTerm(), meta.getLastIncludedIndex());
       store.onSnapshot(position);
       applied = position;
       if (SnapshotFiles.replicaFiles(folder).isEmpty()) {

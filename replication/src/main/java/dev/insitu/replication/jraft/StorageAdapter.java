@@ -11,10 +11,12 @@ import com.alipay.sofa.jraft.entity.LogEntry;
 import com.alipay.sofa.jraft.entity.LogId;
 import com.alipay.sofa.jraft.entity.PeerId;
 import com.alipay.sofa.jraft.option.LogStorageOptions;
+import com.alipay.sofa.jraft.option.NodeOptions;
 import com.alipay.sofa.jraft.option.RaftMetaStorageOptions;
 import com.alipay.sofa.jraft.option.RaftOptions;
 import com.alipay.sofa.jraft.storage.LogStorage;
 import com.alipay.sofa.jraft.storage.RaftMetaStorage;
+import com.alipay.sofa.jraft.storage.SnapshotStorage;
 import dev.insitu.replication.disk.LogPosition;
 import dev.insitu.replication.disk.LogRecord;
 import dev.insitu.replication.disk.LogStore;
@@ -24,12 +26,17 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Gives the library a {@link LogStore} for its entries, its term and its vote. */
+/**
+ * Gives the library a {@link LogStore} for its entries, its term and its vote, and the snapshots.
+ */
 final class StorageAdapter extends DefaultJRaftServiceFactory {
   private final LogStore store;
   private final Consumer<Throwable> onFailure;
 
-  StorageAdapter(LogStore store, Consumer<Throwable> onFailure) {
+  private final SnapshotStorage snapshots;
+
+  StorageAdapter(LogStore store, SnapshotStorage snapshots, Consumer<Throwable> onFailure) {
+    this.snapshots = snapshots;
     this.store = store;
     this.onFailure = onFailure;
   }
@@ -42,6 +49,11 @@ final class StorageAdapter extends DefaultJRaftServiceFactory {
   @Override
   public RaftMetaStorage createRaftMetaStorage(String uri, RaftOptions options) {
     return new TermAndVote();
+  }
+
+  @Override
+  public SnapshotStorage createSnapshotStorage(NodeOptions options) {
+    return snapshots;
   }
 
   private static LogRecord toRecord(LogEntry entry) {

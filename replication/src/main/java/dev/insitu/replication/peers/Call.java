@@ -22,8 +22,12 @@ public enum Call {
    * Tells the caller's log and formats. It is the first call on a connection, and may be repeated.
    */
   HELLO,
-  /** Fetches a part of a snapshot, to replace a damaged one. */
-  READ_SNAPSHOT;
+  /** Asks for the latest snapshot, or fetches a part of it. The first part has its file checked. */
+  READ_SNAPSHOT,
+  /**
+   * Fetches a smaller part, unchecked. A member that knows this call also takes {@link BulkLines}.
+   */
+  READ_PIECE;
 
   /** Whether such calls, and their answers, come in a steady flow while a leader is at work. */
   boolean isRoutine() {

@@ -1,6 +1,5 @@
 package dev.insitu.replication.peers;
 
-import dev.insitu.transport.ByteMeter;
 import dev.insitu.transport.Datagrams;
 import dev.insitu.transport.Frames;
 import dev.insitu.transport.LinkCounters;
@@ -59,8 +58,8 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
   }
 
   @Override
-  public void install() {
-    channel.pipeline().addFirst(new ByteMeter(counters)).addLast(new Frames(), this);
+  public void install(String below) {
+    channel.pipeline().addBefore(below, null, new Frames()).addBefore(below, null, this);
   }
 
   @Override

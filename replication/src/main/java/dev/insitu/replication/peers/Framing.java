@@ -2,8 +2,8 @@ package dev.insitu.replication.peers;
 
 /** How one connection carries frames. It passes those that arrive up the channel's pipeline. */
 interface Framing {
-  /** Adds its handlers to the pipeline, above TLS. */
-  void install();
+  /** Adds its handlers to the pipeline, above TLS and below the handler of this name. */
+  void install(String below);
 
   /** The other end has proved that it is this member. It is called before any frame is sent. */
   void open(String member);

@@ -15,9 +15,11 @@ import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.net.SocketAddress;
 import java.nio.ByteBuffer;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +27,8 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** One end of a TLS connection that carries calls and their answers. */
 final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
@@ -36,7 +40,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   private final Channel channel;
   private final LinkSecurity security;
-  private final Framing framing;
+  private final Supplier<Framing> framings;
   private final Peers.Service service;
   private final BiPredicate<String, PeerConnection> admits;
   private final Map<Integer, CompletableFuture<byte[]>> pending = new ConcurrentHashMap<>();
@@ -48,6 +52,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   private final AtomicInteger numbers = new AtomicInteger();
 
+  private volatile @Nullable Framing framing;
+  private Set<Call> served = EnumSet.allOf(Call.class);
   private volatile String peer = "";
   private volatile long peerLogId;
   private volatile boolean ready;
@@ -60,12 +66,16 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   /** The least that any routine call has taken. */
   private volatile long roundTripMs = LogSettings.ELECTION_TIMEOUT_MS;
 
-  /** {@code admits} is given the name in the other end's certificate, once that is verified. */
+  /**
+   * It goes above TLS in the channel's pipeline.
+   *
+   * @param framings is asked once, after the handshake
+   * @param admits is then given the name in the other end's certificate
+   */
   PeerConnection(
       Channel channel,
       LinkSecurity security,
-      boolean dialled,
-      Framing framing,
+      Supplier<Framing> framings,
       Peers.Service service,
       BiPredicate<String, PeerConnection> admits,
       Consumer<String> onMismatch,
@@ -78,9 +88,20 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     this.security = security;
     this.service = service;
     this.admits = admits;
-    this.framing = framing;
-    channel.pipeline().addLast(security.newHandler(channel, dialled));
-    framing.install();
+    this.framings = framings;
+  }
+
+  private Framing framing() {
+    return Objects.requireNonNull(framing, "the handshake is not over");
+  }
+
+  /** Call it before the other end is admitted. */
+  void serveOnly(Set<Call> calls) {
+    served = calls;
+  }
+
+  int unanswered() {
+    return pending.size();
   }
 
   boolean isReady() {
@@ -139,7 +160,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     pending.put(number, answer);
     send(new Frame(call.ordinal(), number, body), call.isRoutine());
-    if (call.isRoutine() && framing.needsProbes()) {
+    if (call.isRoutine() && framing().needsProbes()) {
       long sentNanos = System.nanoTime();
       answer.thenRun(
           () ->
@@ -184,7 +205,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   private void send(Frame frame, boolean routine) {
     if (channel.isActive()) {
-      framing.send(frame, routine);
+      framing().send(frame, routine);
     }
   }
 
@@ -192,10 +213,12 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   public void userEventTriggered(ChannelHandlerContext context, Object event) throws IOException {
     if (event instanceof SslHandshakeCompletionEvent handshake && handshake.isSuccess()) {
       String name = security.identify(channel);
+      framing = framings.get();
+      framing().install(context.name());
       if (admits.test(name, this)) {
         // No other call may come before this one.
         peer = name;
-        framing.open(name);
+        framing().open(name);
         hello();
         ready = true;
       } else {
@@ -252,8 +275,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
 
   /** A member that names no log has not started Raft, and so asks for nothing but statuses. */
   private CompletableFuture<byte[]> answerTo(int type, byte[] body) {
-    if (type >= CALLS.length) {
-      return Peers.refuse("this release has no such call");
+    if (type >= CALLS.length || !served.contains(CALLS[type])) {
+      return Peers.refuse(Peers.UNKNOWN_CALL);
     } else if (CALLS[type] != Call.STATUS && peerLogId != 0 && peerLogId != logId.getAsLong()) {
       return Peers.refuse("this member has another log");
     }

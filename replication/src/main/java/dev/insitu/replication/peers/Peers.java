@@ -2,8 +2,8 @@ package dev.insitu.replication.peers;
 
 import dev.insitu.host.Timers;
 import dev.insitu.host.config.Address;
-import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.replication.LogSettings;
+import dev.insitu.transport.ByteMeter;
 import dev.insitu.transport.Datagrams;
 import dev.insitu.transport.LinkCounters;
 import dev.insitu.transport.LinkSecurity;
@@ -14,9 +14,11 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.EventLoopGroup;
+import io.netty.handler.timeout.ReadTimeoutHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.EnumSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -28,6 +30,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import org.slf4j.Logger;
@@ -49,6 +52,9 @@ public final class Peers implements AutoCloseable {
    */
   public static final VersionRange FORMATS = new VersionRange(1, 1);
 
+  /** How every release refuses a call of a later one. */
+  public static final String UNKNOWN_CALL = "this release has no such call";
+
   private static final Logger LOG = LoggerFactory.getLogger(Peers.class);
 
   /** A connection that stays mute this long is replaced, as TCP may take minutes to recover. */
@@ -56,6 +62,9 @@ public final class Peers implements AutoCloseable {
 
   /** Beyond so many connections whose callers have yet to show who they are, one is closed. */
   private static final int MOST_STRANGERS = 256;
+
+  /** One of {@link BulkLines} whose caller has asked nothing for so long is closed. */
+  private static final int BULK_IDLE_S = 600;
 
   private record Dialled(Address address, PeerConnection connection) {}
 
@@ -143,6 +152,18 @@ public final class Peers implements AutoCloseable {
     return true;
   }
 
+  private boolean acceptBulk(String name, PeerConnection connection, Channel channel) {
+    strangers.remove(connection);
+    channel.pipeline().addFirst(new ReadTimeoutHandler(BULK_IDLE_S));
+    connection.serveOnly(EnumSet.of(Call.READ_SNAPSHOT, Call.READ_PIECE));
+    return settings.others().contains(name);
+  }
+
+  /** Blocks until they are open. The member must know {@link Call#READ_PIECE}. */
+  public BulkLines dialBulk(String name, int lines) throws IOException {
+    return new BulkLines(settings, name, logId, counters, lines);
+  }
+
   private void greet(String name) {
     Dialled dialled = outgoing.get(name);
     if (dialled != null && dialled.connection().isReady()) {
@@ -202,22 +223,26 @@ public final class Peers implements AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
+        if (settings.profile().savesBytes) {
+          channel.pipeline().addLast(new ByteMeter(counters));
+        }
+        BooleanSupplier isBulk = () -> !dialled && BulkLines.isOne(channel);
         PeerConnection connection =
             new PeerConnection(
                 channel,
                 security,
-                dialled,
-                settings.profile().savesBytes
-                    ? new CompactFraming(channel, codecs, Peers.this::coderOf, datagrams, counters)
-                    : new PlainFraming(channel),
+                () ->
+                    settings.profile().savesBytes && !isBulk.getAsBoolean()
+                        ? new CompactFraming(
+                            channel, codecs, Peers.this::coderOf, datagrams, counters)
+                        : new PlainFraming(channel),
                 service,
-                admits,
+                (name, it) ->
+                    isBulk.getAsBoolean() ? acceptBulk(name, it, channel) : admits.test(name, it),
                 Peers.this::complain,
                 () -> logId,
-                settings.shardSecret().fingerprint()
-                    + settings.beatMs()
-                    - Topology.DEFAULT_BEAT_MS);
-        channel.pipeline().addLast(connection);
+                settings.sharding());
+        channel.pipeline().addLast(security.newHandler(channel, dialled), connection);
         made.accept(connection);
       }
     };

@@ -21,9 +21,9 @@ final class PlainFraming extends MessageToMessageDecoder<ByteBuf> implements Fra
   }
 
   @Override
-  public void install() {
+  public void install(String below) {
     var frames = new LengthFieldBasedFrameDecoder(1 << 24, 0, LENGTH_BYTES, 0, LENGTH_BYTES);
-    channel.pipeline().addLast(frames, this);
+    channel.pipeline().addBefore(below, null, frames).addBefore(below, null, this);
   }
 
   @Override
