@@ -1,5 +1,9 @@
 package dev.insitu.site;
 
+import java.util.HexFormat;
+import java.util.function.BiPredicate;
+import dev.insitu.site.archive.RowKeys;
+import dev.insitu.site.archive.SortedStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -46,6 +50,9 @@ class EqualMembersTest {
       List.of(
           "CREATE RULE dear ON calls PARTITION BY caller WITHIN 6 HOURS WHERE premium HAVING COUNT(*) >= 500 WITH PROBABILITY >= 0.8;",
           "CREATE RULE far ON calls PARTITION BY caller WITHIN 3 DAYS WHERE callee > 1 HAVING COUNT(*) >= 500;");
+
+  private static final String NEARLY_MATCHED =
+      "CREATE RULE near ON calls PARTITION BY caller WITHIN 6 HOURS WHERE premium HAVING COUNT(*) >= 4 WITH PROBABILITY >= 0.8;";
 
   /** A stream that has few events, or none. */
   private static final Schema PAY = Script.parse("CREATE STREAM pay (card TEXT);").streams().get(0);
@@ -175,6 +182,80 @@ class EqualMembersTest {
       }
     }
     assertThat(leader.site.trimIndex()).isPositive();
+  }
+
+  /** A snapshot is a copy that another thread makes, so it may fall between any two writes. */
+  @RepeatedTest(4)
+  void aCopyAfterAnyWriteGivesTheSameArchives(RepetitionInfo seed) {
+    SplittableRandom random = new SplittableRandom(seed.getCurrentRepetition());
+    level = FeatureLevel.NEWEST;
+    List<String> rules = List.of(RULES.get(0), RULES.get(1), NEARLY_MATCHED);
+    rules.forEach(this::putOrDelete);
+    Follower steady = new Follower();
+    List<Follower> copies = new ArrayList<>();
+    steady.site.keepArchivesIn(
+        new WatchedStore(
+            steady.archives,
+            () -> {
+              Follower copy = new Follower();
+              copy.archives.copyFrom(steady.archives);
+              copy.applied = steady.trimmedTo;
+              copies.add(copy);
+            }));
+    int saidRows = 0;
+    for (int step = 0; step < 120; step++) {
+      if (random.nextInt(15) == 0) {
+        putOrDelete(rules.get(random.nextInt(rules.size())));
+      }
+      passStep(true);
+      steady.replay();
+      steady.indexAndTrim();
+      for (Follower copy : copies) {
+        copy.replay();
+        copy.indexAndTrim();
+        assertThat(archivedBy(copy.site)).as("step %d", step).isEqualTo(archivedBy(steady.site));
+        assertThat(keptFromBy(copy.site)).as("step %d", step).isEqualTo(keptFromBy(steady.site));
+        assertThat(saidIn(copy.archives)).as("step %d", step).isEqualTo(saidIn(steady.archives));
+      }
+      copies.clear();
+      saidRows += saidIn(steady.archives).size();
+    }
+    assertThat(steady.trimmedTo).isPositive();
+    assertThat(saidRows).isPositive();
+  }
+
+  private record WatchedStore(SortedStore rows, Runnable afterWrite) implements SortedStore {
+    @Override
+    public byte[] get(byte[] key) {
+      return rows.get(key);
+    }
+
+    @Override
+    public void scan(byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
+      rows.scan(from, until, visitor);
+    }
+
+    @Override
+    public void write(List<Write> writes) {
+      rows.write(writes);
+      afterWrite.run();
+    }
+
+    @Override
+    public void clear() {
+      rows.clear();
+    }
+  }
+
+  /** The rows that tell what the long lanes have said and pushed. */
+  private static List<String> saidIn(SortedStore store) {
+    List<String> rows = new ArrayList<>();
+    HexFormat hex = HexFormat.of();
+    store.scan(
+        RowKeys.of(RowKeys.Table.HISTORIES),
+        RowKeys.after(RowKeys.of(RowKeys.Table.PUSHES)),
+        (key, row) -> rows.add(hex.formatHex(key) + "=" + hex.formatHex(row)));
+    return rows;
   }
 
   @Test
