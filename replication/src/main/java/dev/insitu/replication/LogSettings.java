@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /**
@@ -21,6 +22,7 @@ import java.util.function.Supplier;
  * @param members every member, this one included, with the address at which this member dials it.
  *     The names must be the same on every member and never change; the addresses may differ, and
  *     are asked for again and again, since a member may move.
+ * @param isMirror whether a node that is no member may fetch this one's snapshot
  * @param certifiedFrom as {@link AddressBook#certifiedFrom}
  * @param shardSecret a member with another one is refused, as it would misread what is replicated
  * @param beatMs the same holds for this
@@ -30,6 +32,7 @@ public record LogSettings(
     Path directory,
     InetSocketAddress listen,
     Map<String, Supplier<Address>> members,
+    Predicate<String> isMirror,
     TlsFiles tls,
     Profile profile,
     Function<String, Instant> certifiedFrom,
@@ -49,6 +52,7 @@ public record LogSettings(
         directory,
         listen,
         members,
+        node -> false,
         tls,
         profile,
         member -> Instant.MIN,

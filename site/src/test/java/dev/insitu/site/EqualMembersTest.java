@@ -1,9 +1,5 @@
 package dev.insitu.site;
 
-import java.util.HexFormat;
-import java.util.function.BiPredicate;
-import dev.insitu.site.archive.RowKeys;
-import dev.insitu.site.archive.SortedStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +7,8 @@ import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.codec.ByteReader;
+import dev.insitu.protocol.codec.Plain;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
 import dev.insitu.protocol.proto.CatalogExtras;
@@ -22,6 +20,8 @@ import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.archive.HeapStore;
+import dev.insitu.site.archive.RowKeys;
+import dev.insitu.site.archive.SortedStore;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
@@ -33,12 +33,15 @@ import dev.insitu.site.log.MissingStateException;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.store.HeapPages;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 import org.junit.jupiter.api.Test;
@@ -247,14 +250,29 @@ class EqualMembersTest {
     }
   }
 
-  /** The rows that tell what the long lanes have said and pushed. */
-  private static List<String> saidIn(SortedStore store) {
-    List<String> rows = new ArrayList<>();
+  /**
+   * What the long lanes have said and pushed. When a key was last seen, and its load, are left out:
+   * they only spare work, and each member notes them as it indexes.
+   */
+  private static List<List<?>> saidIn(SortedStore store) {
+    List<List<?>> rows = new ArrayList<>();
     HexFormat hex = HexFormat.of();
+    byte[] pushes = RowKeys.of(RowKeys.Table.PUSHES);
     store.scan(
         RowKeys.of(RowKeys.Table.HISTORIES),
-        RowKeys.after(RowKeys.of(RowKeys.Table.PUSHES)),
-        (key, row) -> rows.add(hex.formatHex(key) + "=" + hex.formatHex(row)));
+        pushes,
+        (key, row) -> {
+          ByteReader head = new ByteReader(row);
+          head.readString();
+          head.readSignedLong();
+          Object terms = Plain.readTerms(head);
+          List<Long> times = Stream.generate(head::readSignedLong).limit(5).toList();
+          return rows.add(List.of(hex.formatHex(key), terms, times, head.readBoolean()));
+        });
+    store.scan(
+        pushes,
+        RowKeys.after(pushes),
+        (key, row) -> rows.add(List.of(hex.formatHex(key), hex.formatHex(row))));
     return rows;
   }
 

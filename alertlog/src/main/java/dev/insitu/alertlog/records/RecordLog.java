@@ -21,6 +21,7 @@ import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -161,6 +162,24 @@ public final class RecordLog {
         .setOffset(offset)
         .setCommand(ByteString.copyFrom(row, 0, row.length - Long.BYTES))
         .build();
+  }
+
+  SkippedOffsets skipped() {
+    return visible.skipped;
+  }
+
+  /** Shows the key and the row of each record in a range that has not come from a backup. */
+  void forEachOwnRow(long from, long until, BiConsumer<byte[], byte[]> action) {
+    store.scan(
+        RECORDS,
+        Rows.of(from),
+        Rows.of(Math.max(from, until)),
+        (key, row) -> {
+          if (!isRestored(Rows.number(key, 1))) {
+            action.accept(key, row);
+          }
+          return true;
+        });
   }
 
   public boolean holds(SavedRecord record) {

@@ -137,7 +137,7 @@ final class SnapshotInstaller {
             fetch.fetch(
                 Source.member(peers, source),
                 latest().end().index(),
-                new LatestSnapshot(store.folder).folder(),
+                Optional.of(new LatestSnapshot(store.folder).folder()),
                 isWanted);
         if (new CommittedPrefix(snapshot.position).conflictsWith(latest().end())) {
           source = latest().leader();

@@ -85,7 +85,7 @@ public final class SnapshotMender {
       List<String> others = new ArrayList<>(settings.others());
       Collections.shuffle(others);
       Collections.rotate(others, -Math.max(0, others.indexOf(fetch.lastSource().orElse(""))));
-      Path own = new LatestSnapshot(folder).folder();
+      Optional<Path> own = Optional.of(new LatestSnapshot(folder).folder());
       while (!stopping.await(RETRY_MS, TimeUnit.MILLISECONDS)) {
         String other = others.get(0);
         try {

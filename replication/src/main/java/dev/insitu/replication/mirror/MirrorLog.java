@@ -31,7 +31,7 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   private final Supplier<String> chosenVoter;
   private final MirrorContext context;
   private final EntryTail tail;
-  private final SnapshotDownload download;
+  private final SnapshotIntake download;
   private final MirrorCalls calls = new MirrorCalls(this::send);
 
   private long followedMs = Time.MIN_TIME;
@@ -51,12 +51,12 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
   private volatile boolean closed;
 
   /** The supplier names the voter to follow now. It is asked at every poll. */
-  public MirrorLog(Supplier<String> voter, MirrorContext context) {
+  public MirrorLog(Supplier<String> voter, MirrorContext context, Optional<BulkDownload> bulk) {
     this.chosenVoter = voter;
     this.voter = voter.get();
     this.context = context;
     this.tail = context.tail();
-    this.download = new SnapshotDownload(context.folder(), context.replica(), this::send);
+    this.download = new SnapshotIntake(context, bulk, this::send);
   }
 
   @Override
@@ -123,9 +123,7 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
     voterTrouble = status.trouble();
     rewind |= status.sent() > tail.lastIndex();
     calls.failUpTo(status.finishedCall());
-    if (status.snapshot() != 0) {
-      download.onOffer(status.snapshot());
-    }
+    download.onStatus(voter, status);
     if (!status.caughtUp() || status.snapshot() != 0) {
       levelMs = Time.MIN_TIME;
       targetMs = Time.MIN_TIME;
@@ -143,6 +141,10 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
 
   @Override
   public void poll() {
+    if (!closed && download.poll()) {
+      rewind = true;
+      follow();
+    }
     String chosen = chosenVoter.get();
     if (!chosen.equals(voter)) {
       voter = chosen;
@@ -219,12 +221,16 @@ public final class MirrorLog implements ReplicatedLog, Mirroring {
     } else if (!trouble.isEmpty()) {
       return Optional.of("this node gets the log from " + voter + ", which says: " + trouble);
     }
-    return isCaughtUp() ? Optional.empty() : Optional.of("this node is catching up with " + voter);
+    String progress = download.progress().map(", and "::concat).orElse("");
+    return isCaughtUp()
+        ? Optional.empty()
+        : Optional.of("this node is catching up with " + voter + progress);
   }
 
   @Override
   public void close() {
     closed = true;
+    download.close();
     calls.failAll();
   }
 }

@@ -12,10 +12,10 @@ import io.netty.handler.ssl.SslHandler;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -31,11 +31,10 @@ public final class BulkLines implements AutoCloseable {
 
   private final LinkSecurity security;
   private final EventLoopGroup thread;
-  private final List<PeerConnection> lines = new ArrayList<>();
+  private final List<CompletableFuture<PeerConnection>> dialled = new ArrayList<>();
+  private final CompletableFuture<List<PeerConnection>> lines;
 
   /**
-   * Blocks until all are open.
-   *
    * @param logId the member refuses all calls if it has another log, unless this is 0
    */
   public BulkLines(
@@ -44,7 +43,6 @@ public final class BulkLines implements AutoCloseable {
     InetSocketAddress address = settings.addressOf(member).resolve();
     security = new LinkSecurity(settings.tls(), settings.certifiedFrom());
     thread = Sockets.newThread("snapshot-lines");
-    List<CompletableFuture<PeerConnection>> dialled = new ArrayList<>();
     for (int line = 0; line < count; line++) {
       CompletableFuture<PeerConnection> opened = new CompletableFuture<>();
       ChannelInitializer<Channel> setUp =
@@ -63,15 +61,15 @@ public final class BulkLines implements AutoCloseable {
           .connect(address)
           .channel()
           .closeFuture()
-          .addListener(closed -> opened.completeExceptionally(new IOException("it has closed")));
+          .addListener(
+              closed ->
+                  opened.completeExceptionally(
+                      new IOException("there is no connection to " + member)));
       dialled.add(opened);
     }
-    try {
-      dialled.forEach(opened -> lines.add(opened.join()));
-    } catch (CompletionException refused) {
-      close();
-      throw new IOException("there is no connection to " + member, refused);
-    }
+    lines =
+        CompletableFuture.allOf(dialled.toArray(CompletableFuture[]::new))
+            .thenApply(all -> dialled.stream().map(CompletableFuture::join).toList());
   }
 
   private PeerConnection connection(
@@ -88,8 +86,9 @@ public final class BulkLines implements AutoCloseable {
         (presented, connection) -> {
           boolean isRight = presented.equals(member);
           if (isRight) {
-            // Its greeting goes first.
-            channel.eventLoop().execute(() -> opened.complete(connection));
+            channel
+                .eventLoop()
+                .execute(() -> connection.greeting().thenRun(() -> opened.complete(connection)));
           }
           return isRight;
         },
@@ -103,17 +102,22 @@ public final class BulkLines implements AutoCloseable {
     return SERVER_NAME.equals(LinkSecurity.serverName(channel.pipeline().get(SslHandler.class)));
   }
 
+  /** Whether the member has taken them all, even if they have closed since. */
+  public boolean wereTaken() {
+    return lines.isDone() && !lines.isCompletedExceptionally();
+  }
+
   /** It goes by the least busy line. A slow transfer thus keeps to the first few. */
   public CompletableFuture<byte[]> call(Call call, byte[] body) {
-    return lines.stream()
-        .min(Comparator.comparingInt(PeerConnection::unanswered))
-        .orElseThrow()
-        .call(call, body);
+    return lines.thenCompose(
+        open ->
+            Collections.min(open, Comparator.comparingInt(PeerConnection::unanswered))
+                .call(call, body));
   }
 
   @Override
   public void close() {
-    lines.forEach(PeerConnection::close);
+    dialled.forEach(opened -> opened.thenAccept(PeerConnection::close));
     security.close();
     thread.shutdownGracefully(0, 0, TimeUnit.SECONDS).awaitUninterruptibly();
   }

@@ -100,6 +100,11 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     served = calls;
   }
 
+  /** Completes once the other end has accepted the latest greeting. */
+  CompletableFuture<?> greeting() {
+    return greeting;
+  }
+
   int unanswered() {
     return pending.size();
   }

@@ -156,10 +156,10 @@ public final class Peers implements AutoCloseable {
     strangers.remove(connection);
     channel.pipeline().addFirst(new ReadTimeoutHandler(BULK_IDLE_S));
     connection.serveOnly(EnumSet.of(Call.READ_SNAPSHOT, Call.READ_PIECE));
-    return settings.others().contains(name);
+    return settings.others().contains(name) || settings.isMirror().test(name);
   }
 
-  /** Blocks until they are open. The member must know {@link Call#READ_PIECE}. */
+  /** The member must know {@link Call#READ_PIECE}. */
   public BulkLines dialBulk(String name, int lines) throws IOException {
     return new BulkLines(settings, name, logId, counters, lines);
   }

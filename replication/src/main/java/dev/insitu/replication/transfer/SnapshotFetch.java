@@ -87,10 +87,11 @@ public final class SnapshotFetch {
   /**
    * Fetches the source's latest snapshot, which must not end before this index.
    *
-   * @param ownSnapshot a folder whose files are not fetched again. It need not exist.
+   * @param ownSnapshot a folder whose files are not fetched again
    * @param isWanted is asked several times a second
    */
-  public Whole fetch(Source source, long leastIndex, Path ownSnapshot, BooleanSupplier isWanted)
+  public Whole fetch(
+      Source source, long leastIndex, Optional<Path> ownSnapshot, BooleanSupplier isWanted)
       throws IOException {
     byte[] offer = ask(source, Call.READ_SNAPSHOT, new FileRequest(leastIndex, 0, ""), isWanted);
     long index = Long.parseLong(new String(offer, ISO_8859_1).split("\n", 2)[0]);

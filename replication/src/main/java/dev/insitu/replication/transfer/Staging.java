@@ -61,9 +61,9 @@ final class Staging {
    * Whether the file is here in full, perhaps by a link to one of the same name in a snapshot that
    * this node has. A copy that is damaged is dropped.
    */
-  boolean has(ListedFile file, Path ownSnapshot) throws IOException {
-    Path own = ownSnapshot.resolve(file.name());
-    if (!Files.exists(pathOf(file)) && Files.exists(own) && Files.size(own) == file.bytes()) {
+  boolean has(ListedFile file, Optional<Path> ownSnapshot) throws IOException {
+    Path own = ownSnapshot.map(it -> it.resolve(file.name())).filter(Files::exists).orElse(null);
+    if (own != null && !Files.exists(pathOf(file)) && Files.size(own) == file.bytes()) {
       Files.createLink(pathOf(file), own);
     }
     if (!whole.contains(file) && Files.exists(pathOf(file)) && bytesOf(file) >= file.bytes()) {

@@ -76,7 +76,7 @@ final class MirrorGroup {
   }
 
   private MirrorLog newMirror() {
-    MirrorLog log = new MirrorLog(() -> followed, context(MIRROR, mirrored));
+    MirrorLog log = new MirrorLog(() -> followed, context(MIRROR, mirrored), Optional.empty());
     mirrored.afterApply = log::onApplied;
     return log;
   }

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -80,7 +81,7 @@ class SnapshotFetchTest {
   /** As after a restart. */
   private SnapshotFetch.Whole fetch() throws IOException {
     return new SnapshotFetch("m1", root.resolve("incoming"))
-        .fetch(source, 7, root.resolve("own"), () -> true);
+        .fetch(source, 7, Optional.of(root.resolve("own")), () -> true);
   }
 
   private void assertFetchesAll() throws IOException {

@@ -20,7 +20,9 @@ import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.LogNote;
+import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.replication.ReplicatedLog;
+import dev.insitu.replication.mirror.BulkDownload;
 import dev.insitu.replication.mirror.MirrorContext;
 import dev.insitu.replication.mirror.MirrorFeed;
 import dev.insitu.replication.mirror.MirrorLog;
@@ -68,6 +70,7 @@ public final class AlertLogService {
   private final ReaderWitnesses readers;
   private final CoreThread witnessThread;
   private final ServedOffset ownMark;
+  private final DivergenceWatch divergence;
 
   private Optional<AlertProposer.Ticket> restoreTicket = Optional.empty();
 
@@ -108,6 +111,7 @@ public final class AlertLogService {
     ownMark =
         new ServedOffset(
             state, new WitnessFile(config.data().resolve("witness"), false), witnessThread);
+    divergence = new DivergenceWatch(runtime, state, this::rebuild);
     applyThread = runtime.newThread("alert-log");
     scrubThread = runtime.newThread("alert-scrub");
     scrubThread.repeat(SCRUB_STEP_MS, store::scrub);
@@ -133,6 +137,17 @@ public final class AlertLogService {
     } catch (IOException failure) {
       throw new UncheckedIOException(failure.getMessage(), failure);
     }
+  }
+
+  /** The node stops serving, and starts anew from another's snapshot. */
+  private void rebuild(IOException reason) {
+    try {
+      store.reject();
+      runtime.log().rejectSnapshot();
+    } catch (IOException failure) {
+      reason.addSuppressed(failure);
+    }
+    store.fail(reason);
   }
 
   private FeatureLevel dataLevel() {
@@ -171,7 +186,12 @@ public final class AlertLogService {
             runtime::monotonicMs);
     VoterChoice choice = new VoterChoice(runtime.topology().leadOf(runtime.config().name()), voter);
     ReplicatedLog log =
-        votes ? runtime.joinGroup(replica, applyThread) : new MirrorLog(choice::voter, context);
+        votes
+            ? runtime.joinGroup(replica, applyThread)
+            : new MirrorLog(
+                choice::voter,
+                context,
+                Optional.of(new BulkDownload(runtime.logSettings(), folder.resolve("fetched"))));
     Mirroring end =
         log instanceof MirrorLog mirror
             ? mirror
@@ -201,6 +221,7 @@ public final class AlertLogService {
     if (!runtime.log().isCaughtUp()) {
       return;
     }
+    divergence.start();
     // A gap's offset comes from the time.
     boolean timeIsKnown = runtime.clock().isSet();
     if (timeIsKnown && restoreTicket.map(AlertProposer.Ticket::isDone).orElse(true)) {
@@ -217,6 +238,13 @@ public final class AlertLogService {
   /** Takes a member's note, on the core thread. */
   public void receive(String from, LogNote note) {
     reboots.receive(from, note);
+  }
+
+  /** Takes a question for a digest, or its answer, on any thread. */
+  public void receiveDigest(String from, MessageBody body) {
+    if (isCoordinator(from)) {
+      divergence.receive(from, body);
+    }
   }
 
   /** Takes a witness's answer, on the core thread. */
@@ -316,7 +344,7 @@ public final class AlertLogService {
   private <T> CompletableFuture<T> readHere(
       AlertFilter filter, Supplier<CompletableFuture<T>> read) {
     ReplicatedLog log = runtime.log();
-    if (log.failure().isPresent() || !log.isCaughtUp()) {
+    if (runtime.diskFailure().isPresent() || log.failure().isPresent() || !log.isCaughtUp()) {
       return CompletableFuture.failedFuture(
           Problem.unavailable(runtime.hindrance().orElse("this node is catching up")));
     }
@@ -362,6 +390,7 @@ public final class AlertLogService {
     applyThread.close();
     witnessThread.close();
     scrubThread.close();
+    divergence.close();
     reader.close();
     shadowReader.close();
     replica.close();
@@ -385,6 +414,7 @@ public final class AlertLogService {
     public void onSnapshotLoaded() {
       ownMark.onChange();
       proposer.onSnapshotLoaded();
+      divergence.onSnapshotLoaded();
       reader.wake();
       shadowReader.wake();
     }

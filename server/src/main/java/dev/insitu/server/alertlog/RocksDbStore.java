@@ -61,6 +61,9 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private static final int CHECKPOINT_TRIES = 4;
   private static final int BLOOM_BITS_PER_KEY = 10;
 
+  /** The file that marks the contents as wrong. */
+  private static final String REJECTED = "rejected";
+
   private interface Call<T> {
     T on(RocksDB db) throws RocksDBException, IOException;
   }
@@ -103,10 +106,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
     for (Table table : Table.values()) {
       tables.add(describe(table, cache));
     }
-    if (!keepContents || !reopen()) {
+    if (!keepContents || Files.exists(folder.resolve(REJECTED)) || !reopen()) {
       Folders.delete(live);
       open();
     }
+    Files.deleteIfExists(folder.resolve(REJECTED));
   }
 
   private ColumnFamilyDescriptor describe(Table table, LRUCache cache) {
@@ -341,6 +345,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   /** Completes once the store is damaged or its disk has failed, and it must be made anew. */
   CompletableFuture<IOException> failure() {
     return failed.copy();
+  }
+
+  /** Has the store open empty the next time. */
+  void reject() throws IOException {
+    Files.writeString(folder.resolve(REJECTED), "");
   }
 
   void fail(IOException cause) {

@@ -139,6 +139,9 @@ public final class CoordinatorNode implements Role {
       logService.receive(from, ofLog);
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasListPage()) {
       lostLists.receive(from, envelope.body().getListPage());
+    } else if (message instanceof Message.Envelope envelope
+        && (envelope.body().hasDigestQuestion() || envelope.body().hasDigestAnswer())) {
+      logService.receiveDigest(from, envelope.body());
     } else {
       return service.intercept(from, message);
     }

@@ -220,15 +220,18 @@ public final class NodeRuntime implements AutoCloseable {
     return thread;
   }
 
-  private LogSettings logSettings() {
+  /** A coordinator without a vote is named among the members, though it never joins them. */
+  public LogSettings logSettings() {
     boolean wide = config.isCoordinator();
     List<String> members = wide ? config.topology().voters() : config.group().members();
     return new LogSettings(
         config.name(),
         config.data().resolve("log"),
         config.listen().replication().resolve(),
-        members.stream()
+        Stream.concat(members.stream(), Stream.of(config.name()))
+            .distinct()
             .collect(toMap(name -> name, name -> () -> config.peers().of(name).replication())),
+        name -> wide && topology.coordinators().contains(name),
         config.tls(),
         wide ? LogSettings.Profile.WIDE : LogSettings.Profile.LOCAL,
         config.peers()::certifiedFrom,
