@@ -9,7 +9,9 @@ import org.slf4j.LoggerFactory;
 /** Tells an operator how far a transfer has come. Safe for concurrent use. */
 final class Progress {
   private static final Logger LOG = LoggerFactory.getLogger(Progress.class);
-  private static final long LOG_EVERY_MS = 10_000;
+
+  /** A node logs why it is not ready whenever that changes, so the text stays for a while. */
+  private static final long TEXT_LASTS_MS = 5_000;
 
   private final String self;
   private final Uptime clock = new Uptime();
@@ -17,9 +19,10 @@ final class Progress {
   private long allBytes;
   private long keptBytes;
   private long fetchedBytes;
-  private long movedMs;
   private long begunMs;
-  private long loggedMs = -LOG_EVERY_MS;
+  private long movedMs;
+  private String shown = "";
+  private long shownMs = -TEXT_LASTS_MS;
 
   Progress(String self) {
     this.self = self;
@@ -31,19 +34,11 @@ final class Progress {
     keptBytes = bytes - missingBytes;
     fetchedBytes = 0;
     begunMs = clock.nowMs();
-    logIfDue();
   }
 
   synchronized void add(long bytes) {
     fetchedBytes += bytes;
     movedMs = clock.nowMs();
-    logIfDue();
-  }
-
-  private void logIfDue() {
-    if (clock.nowMs() - loggedMs >= LOG_EVERY_MS) {
-      log();
-    }
   }
 
   synchronized long idleMs() {
@@ -51,38 +46,35 @@ final class Progress {
   }
 
   synchronized void end() {
-    log();
+    LOG.info("{} {}", self, describe());
   }
 
   synchronized void clear() {
     source = "";
   }
 
-  private void log() {
-    loggedMs = clock.nowMs();
-    text().ifPresent(text -> LOG.info("{} {}", self, text));
-  }
-
   /** The rest of a sentence whose subject is this node. */
   synchronized Optional<String> text() {
     if (source.isEmpty()) {
       return Optional.empty();
+    } else if (clock.nowMs() - shownMs >= TEXT_LASTS_MS) {
+      shown = describe();
+      shownMs = clock.nowMs();
     }
+    return Optional.of(shown);
+  }
+
+  private String describe() {
     String part =
         String.format(
             Locale.ROOT,
-            "has fetched %,d of %,d MB of a snapshot from %s",
-            megabytes(keptBytes + fetchedBytes),
-            megabytes(allBytes),
+            "has fetched %,.0f of %,.0f MB of a snapshot from %s",
+            (keptBytes + fetchedBytes) / 1e6,
+            allBytes / 1e6,
             source);
     double perSecond = fetchedBytes / 1e3 / Math.max(1, clock.nowMs() - begunMs);
-    return Optional.of(
-        fetchedBytes == 0
-            ? part
-            : String.format(Locale.ROOT, "%s, at %.1f MB a second", part, perSecond));
-  }
-
-  private static long megabytes(long bytes) {
-    return Math.round(bytes / 1e6);
+    return fetchedBytes == 0
+        ? part
+        : String.format(Locale.ROOT, "%s, at %.1f MB a second", part, perSecond);
   }
 }
