@@ -28,13 +28,16 @@ import org.jspecify.annotations.Nullable;
  * from a snapshot. Both must end with the same rows.
  *
  * <p>The heap is lost wherever two kinds of command meet for the 1st, 2nd, 4th, 8th time and so on.
- * So a rare pair always gets a crash, and a long log gets few.
+ * A refused command counts as another kind. So a rare pair always gets a crash, and a long log gets few.
  */
 final class CrashCheck {
   /** Fails the write of a command, so the store is as the command before has left it. */
   private static final class CrashingStore implements KeyValueStore {
     private final KeyValueStore rows = new InMemoryStore();
     private int writesLeft = -1;
+
+    /** For each write, whether it had more than the log's position. */
+    private final List<Boolean> effects = new ArrayList<>();
 
     @Override
     public byte @Nullable [] get(Table table, byte[] key) {
@@ -51,6 +54,7 @@ final class CrashCheck {
       if (writesLeft-- == 0) {
         throw new UncheckedIOException(new IOException("a crash"));
       }
+      effects.add(batch.writes().size() > 1);
       rows.write(batch);
     }
   }
@@ -67,12 +71,13 @@ final class CrashCheck {
   }
 
   static void run(Topology topology, List<byte[]> entries, Consumer<String> breaches) {
-    KeyValueStore unbroken = new InMemoryStore();
+    CrashingStore unbroken = new CrashingStore();
     AlertLogStateMachine steady = Casework.openLog(topology, unbroken);
     CrashCheck check = new CrashCheck(topology);
     for (int index = 0; index < entries.size(); index++) {
+      unbroken.effects.clear();
       steady.apply(index, entries.get(index));
-      check.applyWithCrashes(index, entries.get(index));
+      check.applyWithCrashes(index, entries.get(index), unbroken.effects);
     }
     for (KeyValueStore.Table table : KeyValueStore.Table.values()) {
       firstDifference(table, unbroken, check.store)
@@ -81,11 +86,11 @@ final class CrashCheck {
     }
   }
 
-  private void applyWithCrashes(long index, byte[] entry) {
+  private void applyWithCrashes(long index, byte[] entry, List<Boolean> effects) {
     List<Command> commands = CommandCodec.decode(entry);
     int written = 0;
     for (int next = 0; next < commands.size(); next++) {
-      Object kind = CommandRouter.kindOf(commands.get(next));
+      Object kind = List.of(CommandRouter.kindOf(commands.get(next)), effects.get(next));
       if (Integer.bitCount(meetings.merge(List.of(lastKind, kind), 1, Integer::sum)) == 1) {
         store.writesLeft = next - written;
         written = next;
