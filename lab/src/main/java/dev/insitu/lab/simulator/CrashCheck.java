@@ -28,7 +28,8 @@ import org.jspecify.annotations.Nullable;
  * from a snapshot. Both must end with the same rows.
  *
  * <p>The heap is lost wherever two kinds of command meet for the 1st, 2nd, 4th, 8th time and so on.
- * A refused command counts as another kind. So a rare pair always gets a crash, and a long log gets few.
+ * A refused command counts as another kind. So a rare pair always gets a crash, and a long log gets
+ * few.
  */
 final class CrashCheck {
   /** Fails the write of a command, so the store is as the command before has left it. */
