@@ -95,7 +95,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Bytes for rules that nobody tuned for](rules-that-nobody-tuned-for.md), and why a pair does not share its caller's lane.
 - [Comparing steps across sites](comparing-steps-across-sites.md), by the ranges of each site's numbers.
 - [Evidence that shows each step of a pattern](pattern-evidence.md).
-- [Lists](lists.md), [tables](tables.md), [several streams](several-streams.md), [windows of days](windows-of-days.md), [rules with `SETTLE`](settle.md) and [two uncertain steps](two-uncertain-steps.md).
+- [Lists](lists.md), [the order of their changes](one-order-of-a-lists-changes.md), [tables](tables.md), [several streams](several-streams.md), [windows of days](windows-of-days.md), [rules with `SETTLE`](settle.md) and [two uncertain steps](two-uncertain-steps.md).
 - [A stricter version of a long rule](inherited-claims.md), which copies claims instead of reading the archive.
 - [A site under many long rules](many-long-rules.md), and what its archives cost.
 
@@ -316,6 +316,12 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A restore put a refused version in force](restore-of-a-preparing-version.md)
 - [A restore undid a later change that only a site knew of](restore-undoes-a-change-at-a-site.md)
 - [Restoring a newer backup removed a list's reasons](restore-strips-reasons.md)
+- [An alert during an upload was judged by the old list](alert-during-an-upload.md)
+- [An upload undid a removal of an entry that only its file had](patch-during-an-upload.md)
+- [A restore showed entries without their expiries](restore-in-two-steps.md)
+- [Putting a site's copy back made every bar last](site-copy-without-expiries.md)
+- [An alert said `removed` of a phone that was never listed](removed-by-nobody.md)
+- [A list that had been emptied came back from a backup as never filled](emptied-list-came-back-unfilled.md)
 - [A site that was removed long ago silenced rules with `SETTLE`](forgotten-removal.md)
 - [Deleting a rule just after a restore got 404, and the rule came back](deletion-of-a-lost-rule.md)
 - [A search of a wide stream's alerts was never answered](page-of-a-wide-stream.md)

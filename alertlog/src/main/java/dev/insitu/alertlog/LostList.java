@@ -13,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A version of a list that the log has lost, and may take back from the sites. It returns as an
@@ -61,36 +62,52 @@ public record LostList(
     return copies == 1 && held.getChangedMs() < state.lossFoundMs().orElse(Long.MIN_VALUE);
   }
 
-  /**
-   * The edit that gives one of its entries the sites' expiry, and the reason that the log still
-   * has. An upload would drop both. There is none for an entry that a user has edited since the
-   * loss.
-   */
-  public Optional<ListEntry> annotated(ListRows rows, Change entry, ListPage page) {
-    ListEntry own = head.getVersion().getNumber() == 0 ? null : rows.editRow(entry.entry());
-    ListEntry.Builder edit = entry.toEdit();
-    boolean isOnTop = false;
-    if (own != null && ListRows.counts(head, own)) {
-      long editedIn = own.getExpiryOf() > 0 ? own.getExpiryOf() : own.getVersion().getNumber();
-      isOnTop = editedIn > floor.getNumber();
-      if (isOnTop && !rows.isRestored(own)) {
-        return Optional.empty();
-      }
-      edit.setReason(own.getReason()).setRule(own.getRule());
+  /** One of its entries, with the sites' expiry, and the reason that the log still has. */
+  public ListEntry asHeld(ListRows rows, Change entry, ListPage page) {
+    ListEntry own = editOf(rows, entry);
+    ListEntry.Builder held = entry.toEdit();
+    if (own == null) {
+      ListEntry filed = rows.withNote(head.getBase(), entry);
+      held.setReason(filed.getReason()).setRule(filed.getRule());
+    } else if (!isOnTop(own) || rows.isRestored(own)) {
+      held.setReason(own.getReason()).setRule(own.getRule());
       boolean sitesWereTold =
           page.getAllExpiries()
-              || (head.getExpiriesSentFrom() > 0 && editedIn >= head.getExpiriesSentFrom());
+              || (head.getExpiriesSentFrom() > 0 && editedIn(own) >= head.getExpiriesSentFrom());
       if (!sitesWereTold && (own.hasExpiresMs() || own.getExpiryOf() > 0)) {
         // Only the log knows of this expiry, and may have carried it out already.
-        edit.setExpiresMs(
+        held.setExpiresMs(
             own.hasExpiresMs() ? own.getExpiresMs() : own.getVersion().getChangedMs());
       }
     }
     if (page.containsExpiries(entry.text())) {
-      edit.setExpiresMs(page.getExpiriesOrThrow(entry.text()));
+      held.setExpiresMs(page.getExpiriesOrThrow(entry.text()));
     }
-    return isOnTop || ListRows.isAnnotated(edit.build())
-        ? Optional.of(edit.build())
-        : Optional.empty();
+    return held.build();
+  }
+
+  /**
+   * Before level 16, the edit that makes an entry {@link #asHeld}, since an upload has neither
+   * expiries nor reasons. There is none for an entry that a user has edited since the loss.
+   */
+  public Optional<ListEntry> annotated(ListRows rows, Change entry, ListPage page) {
+    ListEntry own = editOf(rows, entry);
+    Optional<ListEntry> held = Optional.of(asHeld(rows, entry, page));
+    return own != null && isOnTop(own)
+        ? held.filter(any -> rows.isRestored(own))
+        : held.filter(ListRows::isAnnotated);
+  }
+
+  private @Nullable ListEntry editOf(ListRows rows, Change entry) {
+    ListEntry own = head.getVersion().getNumber() == 0 ? null : rows.editRow(entry.entry());
+    return own != null && ListRows.counts(head, own) ? own : null;
+  }
+
+  private boolean isOnTop(ListEntry edit) {
+    return editedIn(edit) > floor.getNumber();
+  }
+
+  private static long editedIn(ListEntry edit) {
+    return edit.getExpiryOf() > 0 ? edit.getExpiryOf() : edit.getVersion().getNumber();
   }
 }

@@ -257,7 +257,11 @@ class ListsTest {
 
     awaitSites("trusted");
     assertThat(entries("trusted")).containsExactly("friend", "guest", "missed");
-    assertThat(entries("trusted", "--site", "s1")).containsExactly("friend", "guest", "missed");
+    assertThat(entries("trusted", "--site", "s1"))
+        .containsExactly(
+            "friend",
+            "guest\t{\"expires_at\":" + expiresAt + "}",
+            "missed\t{\"expires_at\":" + expiryOf("missed") + "}");
     assertThat(expiryOf("guest")).isEqualTo(expiresAt);
   }
 
@@ -265,6 +269,7 @@ class ListsTest {
   @Test
   @Order(8)
   void aLostChangeThatOnlyOneSiteHoldsStaysThereUntilTheListIsPutAgain() throws Exception {
+    long expiresAt = expiryOf("guest");
     for (LocalNode node : killCoordinators()) {
       assertThat(
               new ProcessBuilder("cp", "-a", node.data(), node.data() + ".copy").start().waitFor())
@@ -293,6 +298,7 @@ class ListsTest {
     cluster.run("lists", "add", "trusted", "next");
     awaitSites("trusted");
     assertThat(entries("trusted", "--site", "s1")).contains("late", "next");
+    assertThat(expiryOf("guest")).isEqualTo(expiresAt);
   }
 
   private static List<LocalNode> killCoordinators() throws Exception {

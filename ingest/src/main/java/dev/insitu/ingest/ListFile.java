@@ -1,12 +1,17 @@
 package dev.insitu.ingest;
 
+import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.rules.ListEntries;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Reads a list as people save it: an entry a line, with any blank lines and spaces around them. */
+/**
+ * Reads a list as people save it: an entry a line, with any blank lines and spaces around them. An
+ * entry may be followed by a tab and its {@link EntryNote}.
+ */
 public final class ListFile {
   public static final String ROUNDED =
       "a spreadsheet has rounded this number: format the column as text, and export it again";
@@ -66,6 +71,11 @@ public final class ListFile {
     void accept(String entry) throws IOException;
   }
 
+  /** The same, each with its note if it has one. */
+  public interface NotedSink {
+    void accept(String entry, @Nullable ListEntry note) throws IOException;
+  }
+
   private ListFile() {}
 
   /** The entry as a file must have it, which for one that looks like a slip takes two lines. */
@@ -73,7 +83,15 @@ public final class ListFile {
     return signOfTable(entry).isPresent() ? VERBATIM + System.lineSeparator() + entry : entry;
   }
 
+  public static String format(String entry, @Nullable ListEntry note) {
+    return note == null ? format(entry) : format(entry) + "\t" + EntryNote.format(note);
+  }
+
   public static void read(Path file, Sink sink) throws IOException {
+    readNoted(file, (entry, note) -> sink.accept(entry));
+  }
+
+  public static void readNoted(Path file, NotedSink sink) throws IOException {
     long line = 1;
     try (TextFile text = new TextFile(file)) {
       char[] buffer = new char[1 << 16];
@@ -96,20 +114,27 @@ public final class ListFile {
   }
 
   /** Returns whether the next line is to be taken as it stands. */
-  private static boolean end(Path file, long line, StringBuilder text, boolean verbatim, Sink sink)
+  private static boolean end(
+      Path file, long line, StringBuilder text, boolean verbatim, NotedSink sink)
       throws IOException {
-    String entry = ListEntries.trim(text.toString());
+    String whole = ListEntries.trim(text.toString());
     text.setLength(0);
-    if (entry.isEmpty() || (!verbatim && entry.equals(VERBATIM))) {
-      return !entry.isEmpty();
+    if (whole.isEmpty() || (!verbatim && whole.equals(VERBATIM))) {
+      return !whole.isEmpty();
     }
+    int noteAt = whole.indexOf("\t{");
+    String entry = noteAt < 0 ? whole : ListEntries.trim(whole.substring(0, noteAt));
     Optional<String> refusal =
         ListEntries.refusal(entry).or(() -> verbatim ? Optional.empty() : signOfTable(entry));
     if (refusal.isPresent()) {
       throw new BadLine(file, line, refusal.get());
     }
-    sink.accept(entry);
+    sink.accept(entry, noteAt < 0 ? null : noteOf(file, line, whole.substring(noteAt)));
     return false;
+  }
+
+  private static ListEntry noteOf(Path file, long line, String text) throws BadLine {
+    return EntryNote.parse(text).orElseThrow(() -> new BadLine(file, line, EntryNote.EXPECTED));
   }
 
   public static boolean isRounded(String entry) {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.insitu.protocol.proto.ListEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -117,6 +118,23 @@ class ListFileTest {
         .hasMessageContaining("255 bytes");
     assertThatThrownBy(() -> read("1,".repeat(9_000).getBytes(UTF_8)))
         .hasMessageContaining("one entry a line");
+  }
+
+  @Test
+  void anEntryMayHaveAnExpiryAndAReasonAfterATab() throws IOException {
+    ListEntry note =
+        ListEntry.newBuilder().setExpiresMs(1_799_000_000_000L).setReason("a\t\"b\"\n").build();
+    Path file = folder.resolve("noted.txt");
+    Files.writeString(file, ListFile.format("+1, x", note) + "\n+2\n");
+    List<String> read = new ArrayList<>();
+
+    ListFile.readNoted(file, (entry, its) -> read.add(entry + " " + note.equals(its)));
+
+    assertThat(read).containsExactly("+1, x true", "+2 false");
+    for (String bad : List.of("{", "{} x", "{\"expires_at\": 1799000000}", "{\"for\": 1}")) {
+      assertThatThrownBy(() -> read(("+1\t" + bad).getBytes(UTF_8)))
+          .hasMessageContaining("line 1: after a tab");
+    }
   }
 
   private List<String> read(byte[] bytes) throws IOException {

@@ -1,5 +1,7 @@
 package dev.insitu.alertlog.list;
 
+import static dev.insitu.alertlog.list.ListOrder.endOf;
+
 import dev.insitu.alertlog.change.AuditTrail;
 import dev.insitu.alertlog.handlers.AlertHandler;
 import dev.insitu.alertlog.store.KeyValueStore;
@@ -10,6 +12,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.protocol.proto.ActionOutcome.Result;
 import dev.insitu.protocol.proto.AuditRecord;
+import dev.insitu.protocol.proto.Claim;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.NotActed;
@@ -86,7 +89,8 @@ public final class Actions implements AlertHandler.Actor {
     ListEntry old = lists.rows(list).find(head, alert.key()).orElse(null);
     long removedMs = lists.pasts().removedMs(head, alert.key(), old != null);
     boolean isNew = old == null || endOf(old) <= nowMs;
-    if (alert.endMs() < removedMs) {
+    if (alert.endMs() < removedMs
+        || lists.leftOut(list).wasRemovedAfter(head, alert.key(), alert.endMs())) {
       return outcome(Result.REMOVED);
     } else if (!lists.hasRoomFor(list)
         || (old == null && head.getSize() >= ListHandler.MOST_ENTRIES)) {
@@ -96,34 +100,39 @@ public final class Actions implements AlertHandler.Actor {
     } else if (isNew) {
       tallies.noteAdded(batch, alert.rule(), nowMs);
     }
-    ListEntry wanted = entryFor(alert, action);
-    boolean stays = old != null && endOf(old) >= endOf(wanted);
-    ListEntry entry = old != null && stays ? old : wanted;
-    // One from before a loss is written anew, since the sites may yet bring its removal back.
-    if (!stays || entry.getVersion().getChangedMs() < losses.unknownUntilMs()) {
+    Claim claim = claimOf(alert, action);
+    boolean stays = old != null && endOf(old) >= endOf(claim);
+    ListEntry entry = old != null && stays ? old : ListOrder.entryOf(alert.key(), claim);
+    // Without a claim, one from before a loss is written anew: the sites may bring its removal
+    // back.
+    if (!stays
+        || (!lists.keepsOrder() && entry.getVersion().getChangedMs() < losses.unknownUntilMs())) {
       lists.addLater(batch, list, entry, old != null, nowMs);
     }
     long version = lists.head(list).getVersion().getNumber();
-    lists.pasts().noteAdded(batch, list, alert.key(), version, removedMs);
+    if (lists.keepsOrder()) {
+      claim = claim.toBuilder().setVersion(version).setAtMs(stays ? nowMs : 0).build();
+      lists.pasts().noteClaimed(batch, head, alert.key(), claim, isNew, removedMs);
+      if (stays) {
+        lists.noteUnversioned(batch, head.toBuilder(), nowMs);
+      }
+    } else {
+      lists.pasts().noteAdded(batch, list, alert.key(), version, removedMs);
+    }
     ActionOutcome.Builder outcome =
         outcome(isNew ? Result.ADDED : stays ? Result.PRESENT : Result.EXTENDED)
             .setListVersion(version);
     return entry.hasExpiresMs() ? outcome.setExpiresMs(entry.getExpiresMs()) : outcome;
   }
 
-  private static ListEntry entryFor(Command.Alert alert, Action action) {
-    ListEntry.Builder entry =
-        ListEntry.newBuilder()
-            .setText(alert.key())
-            .setPresent(true)
+  private static Claim claimOf(Command.Alert alert, Action action) {
+    Claim.Builder claim =
+        Claim.newBuilder()
+            .setEndMs(alert.endMs())
             .setReason("alert " + alert.id())
             .setRule(alert.rule());
-    action.lifeMs().ifPresent(lifeMs -> entry.setExpiresMs(alert.raisedAtMs() + lifeMs));
-    return entry.build();
-  }
-
-  private static long endOf(ListEntry entry) {
-    return entry.hasExpiresMs() ? entry.getExpiresMs() : Long.MAX_VALUE;
+    action.lifeMs().ifPresent(lifeMs -> claim.setExpiresMs(alert.raisedAtMs() + lifeMs));
+    return claim.build();
   }
 
   private static ActionOutcome.Builder outcome(Result result) {

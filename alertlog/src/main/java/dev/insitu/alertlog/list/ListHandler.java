@@ -9,42 +9,40 @@ import dev.insitu.alertlog.sites.SiteTable;
 import dev.insitu.alertlog.store.CommandRouter;
 import dev.insitu.alertlog.store.KeyValueStore;
 import dev.insitu.alertlog.store.KeyValueStore.Batch;
-import dev.insitu.alertlog.store.Rows;
 import dev.insitu.alertlog.store.StateHandler;
 import dev.insitu.alertlog.store.StateMap;
 import dev.insitu.alertlog.store.StateMaps;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.protocol.list.Change;
-import dev.insitu.protocol.list.ChangeReader;
-import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.CommandBody;
-import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.FirstFilling;
 import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListEntryOrBuilder;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListHeld;
-import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListVersion;
-import dev.insitu.protocol.proto.StageListPiece;
+import dev.insitu.protocol.proto.Unlisting;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.LongStream;
 
-/** Applies the changes of lists. No command's work grows with the size of its list. */
+/**
+ * Applies the changes of lists, in the order that {@link ListOrder} states. No command's work grows
+ * with the size of its list.
+ */
 public final class ListHandler implements StateHandler {
   public static final int MOST_LISTS = 100;
   public static final long MOST_ENTRIES = 20_000_000;
 
   /** So many expired entries go in one version. */
   private static final int EXPIRIES_AT_ONCE = 500;
-
-  private static final byte[] NOTHING = {};
 
   private final KeyValueStore store;
   private final CatalogState catalog;
@@ -54,6 +52,7 @@ public final class ListHandler implements StateHandler {
   private final StateMap<ListHeld> holdings;
 
   private final EntryPasts pasts;
+  private final Uploads uploads;
   private boolean changed;
   private volatile long changes;
 
@@ -68,6 +67,7 @@ public final class ListHandler implements StateHandler {
     this.catalog = catalog;
     this.rules = rules;
     pasts = new EntryPasts(store);
+    uploads = new Uploads(this, catalog);
     heads = maps.ofRows("list head", ListHead.parser());
     holdings = maps.ofRows("list holding", ListHeld.parser());
   }
@@ -81,13 +81,13 @@ public final class ListHandler implements StateHandler {
         CommandBody.KindCase.EDIT_LIST);
     router.on(
         CommandBody.KindCase.BEGIN_LIST_UPLOAD,
-        (batch, body) -> begin(batch, body.getBeginListUpload()));
+        (batch, body) -> uploads.begin(batch, body.getBeginListUpload()));
     router.on(
         CommandBody.KindCase.STAGE_LIST_PIECE,
-        (batch, body) -> stage(batch, body.getStageListPiece()));
+        (batch, body) -> uploads.stage(batch, body.getStageListPiece()));
     router.on(
         CommandBody.KindCase.COMMIT_LIST_UPLOAD,
-        (batch, body) -> commit(batch, body.getCommitListUpload()));
+        (batch, body) -> uploads.commit(batch, body.getCommitListUpload()));
     router.on(CommandBody.KindCase.EDIT_LIST, (batch, body) -> edit(batch, body.getEditList()));
     router.on(
         CommandBody.KindCase.EXPIRE_LIST_ENTRIES,
@@ -100,33 +100,20 @@ public final class ListHandler implements StateHandler {
 
   private void noteHeld(Batch batch, ListHeld held) {
     holdings.put(batch, held.getList() + "/" + held.getSite(), held);
-    ListHead head = head(held.getList());
-    if (head.hasFirst()
+    if (head(held.getList()).hasFirst()
         && sites.siteList().names().stream()
-            .allMatch(site -> heldBy(site, head.getName()).getNumber() > 0)) {
-      if (!ListRows.isFirst(head, head.getBase().getId())
-          && !ListRows.isFirst(head, head.getReplaced().getId())) {
-        dropRuns(batch, head.getName(), head.getFirst().getUpload().getId());
-      }
-      heads.put(batch, head.getName(), head.toBuilder().clearFirst().build());
+            .allMatch(site -> heldBy(site, held.getList()).getNumber() > 0)) {
+      uploads.dropFirst(batch, head(held.getList()));
     }
-    emptyAfterAll(batch, head(held.getList()), held.getVersion());
+    uploads.emptyAfterAll(batch, head(held.getList()), held.getVersion());
   }
 
-  /**
-   * Carries out an emptying that made no version, if it has come after a site's. The list has had
-   * no upload since, so all its edits are later and stay on top.
-   */
-  private void emptyAfterAll(Batch batch, ListHead head, ListVersion held) {
-    CommitListUpload emptying = head.getEmptying();
-    long editedMs = dateOf(emptying);
-    if (head.hasEmptying() && editedMs(held) <= editedMs && isLost(head, held)) {
-      ListVersion version =
-          uneditedAfter(head, Math.max(emptying.getEmptiedMs(), held.getChangedMs() + 1), editedMs);
-      publish(
-          batch,
-          head.toBuilder().clearEmptying().setBase(emptying.getBase()).setBaseVersion(version),
-          version);
+  @Override
+  public void expire(Batch batch, long horizonMs) {
+    for (ListHead head : heads()) {
+      if (head.hasFirstLeftOutMs() && head.getFirstLeftOutMs() < horizonMs) {
+        put(batch, leftOut(head.getName()).expire(batch, head.toBuilder(), horizonMs));
+      }
     }
   }
 
@@ -166,13 +153,18 @@ public final class ListHandler implements StateHandler {
    */
   public long askingMs(long nowMs) {
     return heads().stream()
-        .mapToLong(head -> head.getVersion().getChangedMs())
+        .flatMapToLong(
+            head -> LongStream.of(head.getVersion().getChangedMs(), head.getUnversionedMs()))
         .filter(changedMs -> changedMs <= nowMs + Time.CLOCKS_DIFFER_MS)
         .reduce(nowMs, Math::max);
   }
 
   public ListRows rows(String list) {
     return new ListRows(store, list);
+  }
+
+  LeftOutEntries leftOut(String list) {
+    return new LeftOutEntries(store, rows(list));
   }
 
   /** The version that a site last told of. */
@@ -205,177 +197,6 @@ public final class ListHandler implements StateHandler {
 
   public boolean hasRoomFor(String list) {
     return heads.get(list) != null || heads.values().size() < MOST_LISTS;
-  }
-
-  // Uploads.
-
-  private void begin(Batch batch, BeginListUpload begin) {
-    ListHead head = head(begin.getList());
-    if (!hasRoomFor(begin.getList()) || isNeedlessRecovery(begin, head)) {
-      return;
-    }
-    if (begin.getUpload() == 0) {
-      heads.put(batch, head.getName(), head);
-    } else if (head.getUpload() != begin.getUpload()
-        && head.getFirst().getUpload().getId() != begin.getUpload()
-        && head.getEmptying().getBase().getId() != begin.getUpload()
-        && head.getReplaced().getId() != begin.getUpload()
-        && head.getBase().getId() != begin.getUpload()) {
-      dropRuns(batch, head.getName(), head.getUpload());
-      heads.put(
-          batch,
-          head.getName(),
-          head.toBuilder()
-              .setUpload(begin.getUpload())
-              .setUploadFloor(floorOf(begin, head))
-              .build());
-    }
-  }
-
-  /** A client has begun an upload since the recovery looked, or has even finished one. */
-  private boolean isNeedlessRecovery(BeginListUpload begin, ListHead head) {
-    return begin.hasRecoversInPlaceOf()
-        && (begin.getRecoversInPlaceOf() != head.getUpload()
-            || holdersOfLostChanges(head).isEmpty());
-  }
-
-  /** The edits below the last upload's floor are gone, so no floor lies before that. */
-  private ListVersion floorOf(BeginListUpload begin, ListHead head) {
-    if (!begin.hasFloor() || !ordersByRequest()) {
-      return head.getVersion();
-    }
-    ListVersion lowest = head.getBase().getFloor();
-    return begin.getFloor().getNumber() > lowest.getNumber() ? begin.getFloor() : lowest;
-  }
-
-  private void stage(Batch batch, StageListPiece piece) {
-    if (head(piece.getList()).getUpload() != (piece.getRun() & ~1L)) {
-      return;
-    }
-    ListRows rows = rows(piece.getList());
-    byte[] bytes = piece.getChanges().toByteArray();
-    batch.put(STATE, rows.pieceKey(piece.getRun(), piece.getNumber()), bytes);
-    ChangeReader reader = new ChangeReader(bytes);
-    reader.seek(ListRows.afterAll(), 1);
-    batch.put(
-        STATE, rows.indexKey(piece.getRun(), reader.change().entry()), Rows.of(piece.getNumber()));
-  }
-
-  /**
-   * The edits that were made during the upload stay on top of it. An expiry that was set before the
-   * upload is one of those that it drops, so an uploaded entry that has expired meanwhile returns.
-   * So is whatever a restore or a recovery has brought back meanwhile.
-   */
-  private void commit(Batch batch, CommitListUpload commit) {
-    ListHead head = head(commit.getList());
-    if (head.getUpload() != commit.getBase().getId()) {
-      return;
-    }
-    ListHead.Builder next = head.toBuilder().clearUpload().clearUploadFloor();
-    if (commit.getBase().getChanges() == 0 && !isFilled(head.getName())) {
-      boolean isKept = commit.hasEmptiedMs() && dateOf(commit) >= dateOf(head.getEmptying());
-      dropRuns(batch, head.getName(), (isKept ? head.getEmptying() : commit).getBase().getId());
-      heads.put(batch, head.getName(), (isKept ? next.setEmptying(commit) : next).build());
-      return;
-    }
-    dropRuns(batch, head.getName(), head.getEmptying().getBase().getId());
-    next.clearEmptying();
-    ListRows rows = rows(head.getName());
-    ListVersion floor = head.getUploadFloor();
-    next.setBase(commit.getBase().toBuilder().setFloor(floor))
-        .setSize(commit.getBase().getChanges())
-        .setLacksReasons(commit.getLacksReasons())
-        .clearDifference();
-    if (commit.hasDifference()) {
-      next.setDifference(commit.getDifference().toBuilder().setDifference(true).setFloor(floor));
-    }
-    boolean dropsRestored = level().allows(FeatureLevel.V14);
-    rows.scanFeed(
-        floor.getNumber(),
-        edit -> {
-          Optional<Change> own = rows.find(commit.getBase(), edit.getTextBytes().toByteArray());
-          boolean uploaded = own.isPresent();
-          // A recovery logs its own entries' expiries before its commit.
-          boolean isOwn = uploaded && commit.getLacksReasons();
-          // Those that give way stay edits, since the upload's difference may lack their entries.
-          if (dropsRestored && !isOwn && rows.isRestored(edit)) {
-            write(
-                batch,
-                rows,
-                own.orElse(Change.of(edit.getText(), false))
-                    .toEdit()
-                    .setVersion(edit.getVersion())
-                    .build());
-          } else if (uploaded
-              && edit.getExpiryOf() > 0
-              && edit.getExpiryOf() <= floor.getNumber()) {
-            write(batch, rows, edit.toBuilder().setPresent(true).clearExpiryOf().build());
-          } else {
-            next.setSize(next.getSize() + (edit.getPresent() ? 1 : 0) - (uploaded ? 1 : 0));
-          }
-          return true;
-        });
-    retireBase(batch, head, next);
-    batch.deleteRange(
-        STATE, rows.feedKey(0, NOTHING), rows.feedKey(floor.getNumber() + 1, NOTHING));
-    batch.deleteRange(STATE, rows.versionKey(-1), rows.versionKey(floor.getNumber()));
-    if (floor.equals(head.getVersion())) {
-      batch.deleteRange(STATE, rows.editKey(NOTHING), rows.editKey(ListRows.afterAll()));
-      batch.deleteRange(
-          STATE, rows.expiryKey(Long.MIN_VALUE, NOTHING), rows.expiryKey(Long.MAX_VALUE, NOTHING));
-      next.clearNextExpiryMs();
-    }
-    ListVersion version =
-        commit.hasEditedMs()
-            ? uneditedAfter(head, commit.getAtMs(), commit.getEditedMs())
-            : versionAfter(head, commit.getAtMs());
-    publish(
-        batch,
-        next.setBaseVersion(version),
-        version,
-        FirstFilling.newBuilder().setUpload(next.getBase()));
-  }
-
-  /** If rules act on the list, its old upload stays until the next, for {@link EntryPasts}. */
-  private void retireBase(Batch batch, ListHead head, ListHead.Builder next) {
-    long madeMs = head.getBaseVersion().getChangedMs();
-    next.clearReplaced().clearReplacedMadeMs();
-    if (head.hasReplaced()) {
-      next.setUnknownRemovalsUntilMs(madeMs);
-      dropUnlessFirst(batch, head, head.getReplaced());
-    }
-    if (head.getBase().getChanges() > 0 && isActedOn(head.getName())) {
-      next.setReplaced(head.getBase()).setReplacedMadeMs(madeMs);
-    } else {
-      dropUnlessFirst(batch, head, head.getBase());
-    }
-  }
-
-  private void dropUnlessFirst(Batch batch, ListHead head, ListRun upload) {
-    if (!ListRows.isFirst(head, upload.getId())) {
-      dropRuns(batch, head.getName(), upload.getId());
-    }
-  }
-
-  private boolean isActedOn(String list) {
-    return catalog.ruleSet().named().values().stream()
-        .flatMap(rule -> rule.running().stream())
-        .flatMap(version -> version.rule().action().stream())
-        .anyMatch(action -> action.list().equals(list));
-  }
-
-  /** A restore's emptying has the date of the change that it brings back. */
-  private static long dateOf(CommitListUpload emptying) {
-    return emptying.hasEditedMs() ? emptying.getEditedMs() : emptying.getEmptiedMs();
-  }
-
-  /** Drops an upload's whole list and its difference. */
-  private void dropRuns(Batch batch, String list, long upload) {
-    if (upload != 0) {
-      ListRows rows = rows(list);
-      batch.deleteRange(STATE, rows.pieceKey(upload), rows.pieceKey(upload + 2));
-      batch.deleteRange(STATE, rows.indexKey(upload, NOTHING), rows.indexKey(upload + 2, NOTHING));
-    }
   }
 
   // Edits.
@@ -416,12 +237,25 @@ public final class ListHandler implements StateHandler {
     ListHead.Builder next = head.toBuilder();
     ListVersion version = versionAfter(head, edit.getAtMs());
     FirstFilling.Builder first = FirstFilling.newBuilder();
+    List<String> lacking = new ArrayList<>();
     for (ListEntry wanted : edit.getSeveralList()) {
       boolean wasListed = rows(head.getName()).find(head, wanted.getText()).isPresent();
       if (wanted.getPresent() || wasListed) {
         change(batch, next, wanted.toBuilder().setVersion(version), wasListed, edit.getAtMs());
         first.addSeveral(wanted);
+      } else if (keepsOrder()) {
+        lacking.add(wanted.getText());
       }
+    }
+    if (!lacking.isEmpty()) {
+      // The file of an upload that is on its way may have them.
+      Unlisting unlisting =
+          Unlisting.newBuilder()
+              .setVersion((first.getSeveralCount() > 0 ? version : head.getVersion()).getNumber())
+              .setAtMs(edit.getAtMs())
+              .build();
+      lacking.forEach(entry -> pasts.noteUnlisted(batch, head, entry, unlisting));
+      noteUnversioned(batch, next, edit.getAtMs());
     }
     if (first.getSeveralCount() > 0) {
       publish(batch, next, version, first);
@@ -442,18 +276,18 @@ public final class ListHandler implements StateHandler {
 
   private void change(
       Batch batch, ListHead.Builder head, ListEntry.Builder entry, boolean wasListed, long atMs) {
-    write(batch, rows(head.getName()), entry.build());
+    rows(head.getName()).write(batch, entry.build());
     head.setSize(head.getSize() + (entry.getPresent() ? 1 : 0) - (wasListed ? 1 : 0));
+    noteExpiry(head, entry);
+    if (level().allows(FeatureLevel.V15) && (!entry.getPresent() || entry.getRule().isEmpty())) {
+      pasts.noteEdited(batch, head.build(), entry, wasListed, atMs, keepsOrder());
+    }
+  }
+
+  static void noteExpiry(ListHead.Builder head, ListEntryOrBuilder entry) {
     if (entry.hasExpiresMs()
         && (!head.hasNextExpiryMs() || entry.getExpiresMs() < head.getNextExpiryMs())) {
       head.setNextExpiryMs(entry.getExpiresMs());
-    }
-    if (!entry.getPresent() && level().allows(FeatureLevel.V15)) {
-      pasts.noteRemoved(batch, head.getName(), entry.getText(), atMs);
-    } else if (entry.getRule().isEmpty() && level().allows(FeatureLevel.V15)) {
-      long removedMs = pasts.removedMs(head.build(), entry.getText(), wasListed);
-      long version = entry.getVersion().getNumber();
-      pasts.noteAdded(batch, head.getName(), entry.getText(), version, removedMs);
     }
   }
 
@@ -471,20 +305,19 @@ public final class ListHandler implements StateHandler {
       ListEntry entry = expiring.get(i);
       if (i == EXPIRIES_AT_ONCE || entry.getExpiresMs() > expire.getAtMs()) {
         next.setNextExpiryMs(entry.getExpiresMs());
-      } else if (ListRows.counts(head, entry)) {
-        write(
+        continue;
+      }
+      rows.dropExpiry(batch, head, entry);
+      if (ListRows.counts(head, entry)) {
+        rows.write(
             batch,
-            rows,
             ListEntry.newBuilder()
                 .setText(entry.getText())
                 .setVersion(version)
                 .setExpiryOf(ordersByRequest() ? entry.getVersion().getNumber() : 0)
                 .build());
         next.setSize(next.getSize() - 1);
-        pasts.noteExpired(batch, head.getName(), entry.getText());
-      } else {
-        batch.delete(
-            STATE, rows.expiryKey(entry.getExpiresMs(), entry.getTextBytes().toByteArray()));
+        pasts.noteExpired(batch, head, entry.getText(), keepsOrder());
       }
     }
     if (next.getSize() < head.getSize()) {
@@ -494,23 +327,7 @@ public final class ListHandler implements StateHandler {
     }
   }
 
-  /** Replaces the last edit of an entry, under each of its keys. */
-  private static void write(Batch batch, ListRows rows, ListEntry edit) {
-    byte[] entry = edit.getTextBytes().toByteArray();
-    ListEntry old = rows.editRow(entry);
-    if (old != null) {
-      batch.delete(STATE, rows.feedKey(old.getVersion().getNumber(), entry));
-      batch.delete(STATE, rows.expiryKey(old.getExpiresMs(), entry));
-    }
-    byte[] row = edit.toByteArray();
-    batch.put(STATE, rows.editKey(entry), row);
-    batch.put(STATE, rows.feedKey(edit.getVersion().getNumber(), entry), row);
-    if (edit.hasExpiresMs()) {
-      batch.put(STATE, rows.expiryKey(edit.getExpiresMs(), entry), row);
-    }
-  }
-
-  private static ListVersion versionAfter(ListHead head, long atMs) {
+  static ListVersion versionAfter(ListHead head, long atMs) {
     ListVersion last = head.getVersion();
     return ListVersion.newBuilder()
         .setNumber(last.getNumber() + 1)
@@ -519,14 +336,14 @@ public final class ListHandler implements StateHandler {
   }
 
   /** A version that no user has made. It may bring back changes up to {@code editedMs}. */
-  private ListVersion uneditedAfter(ListHead head, long atMs, long editedMs) {
+  ListVersion uneditedAfter(ListHead head, long atMs, long editedMs) {
     ListVersion next = versionAfter(head, atMs);
     return level().allows(FeatureLevel.V12)
         ? next.toBuilder().setEditedMs(Math.max(editedMs, editedMs(head.getVersion()))).build()
         : next;
   }
 
-  private void publish(
+  void publish(
       Batch batch, ListHead.Builder head, ListVersion version, FirstFilling.Builder ifFirst) {
     if (!isFilled(head.getName()) && level().allows(FeatureLevel.V12)) {
       head.setFirst(ifFirst.setVersion(version));
@@ -534,7 +351,7 @@ public final class ListHandler implements StateHandler {
     publish(batch, head, version);
   }
 
-  private void publish(Batch batch, ListHead.Builder head, ListVersion version) {
+  void publish(Batch batch, ListHead.Builder head, ListVersion version) {
     String list = head.getName();
     if (head.getExpiriesSentFrom() == 0 && level().allows(FeatureLevel.V12)) {
       head.setExpiriesSentFrom(version.getNumber());
@@ -550,7 +367,22 @@ public final class ListHandler implements StateHandler {
     changed = true;
   }
 
-  private boolean ordersByRequest() {
+  /** An upload that is asked for after this change must get no earlier date. */
+  void noteUnversioned(Batch batch, ListHead.Builder head, long atMs) {
+    boolean wasSetBack = head.getUnversionedMs() > atMs + Time.LATEST_MS;
+    put(batch, head.setUnversionedMs(wasSetBack ? atMs : Math.max(atMs, head.getUnversionedMs())));
+  }
+
+  void put(Batch batch, ListHead.Builder head) {
+    heads.put(batch, head.getName(), head.build());
+  }
+
+  /** Whether {@link ListOrder} decides what an upload gives. */
+  boolean keepsOrder() {
+    return level().allows(FeatureLevel.V16);
+  }
+
+  boolean ordersByRequest() {
     return level().allows(FeatureLevel.V12);
   }
 

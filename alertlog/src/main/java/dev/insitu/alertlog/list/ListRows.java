@@ -4,13 +4,16 @@ import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.protobuf.ByteString;
 import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.alertlog.store.KeyValueStore.Batch;
 import dev.insitu.alertlog.store.Rows;
 import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
+import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListRun;
@@ -18,6 +21,7 @@ import dev.insitu.protocol.proto.ListVersion;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
@@ -87,6 +91,21 @@ public final class ListRows {
     return join(Rows.of(prefix("expiry"), expiresMs), entry);
   }
 
+  /** An entry of an upload that has a reason or an expiry, by upload and entry. */
+  private byte[] noteKey(long upload, byte[] entry) {
+    return join(Rows.of(prefix("note"), upload), entry);
+  }
+
+  /** The same, by its expiry, until that has been carried out. */
+  private byte[] dueKey(long upload, long expiresMs, byte[] entry) {
+    return join(Rows.of(prefix("due"), upload, expiresMs), entry);
+  }
+
+  /** The run of the entries that an upload has removed, by that instant and the run's id. */
+  byte[] leftOutKey(long... removedMsAndRun) {
+    return Rows.of(prefix("left out"), removedMsAndRun);
+  }
+
   byte[] versionKey(long number) {
     return Rows.of(prefix("version"), number);
   }
@@ -99,13 +118,66 @@ public final class ListRows {
     return Rows.of("list " + kind + "/" + list + "/");
   }
 
-  private static byte[] join(byte[] first, byte[] second) {
+  static byte[] join(byte[] first, byte[] second) {
     return ByteBuffer.allocate(first.length + second.length).put(first).put(second).array();
   }
 
   /** Comes after every entry, since UTF-8 has no such byte. */
   static byte[] afterAll() {
     return new byte[] {(byte) 0xFF};
+  }
+
+  // Writing.
+
+  /** Replaces the last edit of an entry, under each of its keys. */
+  void write(Batch batch, ListEntry edit) {
+    byte[] entry = edit.getTextBytes().toByteArray();
+    ListEntry old = editRow(entry);
+    if (old != null) {
+      batch.delete(STATE, feedKey(old.getVersion().getNumber(), entry));
+      batch.delete(STATE, expiryKey(old.getExpiresMs(), entry));
+    }
+    byte[] row = edit.toByteArray();
+    batch.put(STATE, editKey(entry), row);
+    batch.put(STATE, feedKey(edit.getVersion().getNumber(), entry), row);
+    if (edit.hasExpiresMs()) {
+      batch.put(STATE, expiryKey(edit.getExpiresMs(), entry), row);
+    }
+  }
+
+  void writeNote(Batch batch, long upload, ListEntry note) {
+    byte[] entry = note.getTextBytes().toByteArray();
+    byte[] row = note.toByteArray();
+    batch.put(STATE, noteKey(upload, entry), row);
+    if (note.hasExpiresMs()) {
+      batch.put(STATE, dueKey(upload, note.getExpiresMs(), entry), row);
+    }
+  }
+
+  /** Takes one of those that {@link #expiring} has given. */
+  void dropExpiry(Batch batch, ListHead head, ListEntry expired) {
+    byte[] entry = expired.getTextBytes().toByteArray();
+    boolean isUploaded =
+        !expired.hasVersion() || expired.getVersion().equals(head.getBaseVersion());
+    batch.delete(
+        STATE,
+        isUploaded
+            ? dueKey(head.getBase().getId(), expired.getExpiresMs(), entry)
+            : expiryKey(expired.getExpiresMs(), entry));
+  }
+
+  /** Drops a run with an even id, and the next. */
+  void dropRun(Batch batch, long run) {
+    batch.deleteRange(STATE, pieceKey(run), pieceKey(run + 2));
+    batch.deleteRange(STATE, indexKey(run, NOTHING), indexKey(run + 2, NOTHING));
+  }
+
+  void dropNotes(Batch batch, long upload) {
+    batch.deleteRange(STATE, noteKey(upload, NOTHING), noteKey(upload, afterAll()));
+    batch.deleteRange(
+        STATE,
+        dueKey(upload, Long.MIN_VALUE, NOTHING),
+        dueKey(upload + 1, Long.MIN_VALUE, NOTHING));
   }
 
   // Reading.
@@ -202,8 +274,35 @@ public final class ListRows {
     return find(head.getBase(), entry).map(found -> uploaded(head, found));
   }
 
-  private static ListEntry uploaded(ListHead head, Change entry) {
-    return entry.toEdit().setVersion(head.getBaseVersion()).build();
+  private ListEntry uploaded(ListHead head, Change entry) {
+    ListEntry noted = withNote(head.getBase(), entry);
+    if (head.getBase().getAnnotated() && !isAnnotated(noted) && !isBase(head.getBase())) {
+      throw new Replaced();
+    }
+    return noted.toBuilder().setVersion(head.getBaseVersion()).build();
+  }
+
+  private boolean isBase(ListRun upload) {
+    return head().getBase().getId() == upload.getId();
+  }
+
+  /** The entry as an upload has it, which need not be present. */
+  ListEntry filed(ListRun upload, String text) {
+    return find(upload, text.getBytes(UTF_8))
+        .map(found -> withNote(upload, found))
+        .orElseGet(() -> ListEntry.newBuilder().setText(text).build());
+  }
+
+  /** An entry of an upload, with the reason and the expiry that it has there. */
+  public ListEntry withNote(ListRun upload, Change entry) {
+    byte[] note =
+        upload.getAnnotated() ? store.get(STATE, noteKey(upload.getId(), entry.entry())) : null;
+    return note == null ? entry.toEdit().build() : Protos.parse(ListEntry.parser(), note);
+  }
+
+  private boolean isEdited(ListHead head, ListEntry entry) {
+    ListEntry edit = editRow(entry.getTextBytes().toByteArray());
+    return edit != null && counts(head, edit);
   }
 
   Optional<Change> find(ListRun run, byte[] entry) {
@@ -258,16 +357,29 @@ public final class ListRows {
    * an upload that is committed meanwhile ends it with {@link Replaced}.
    */
   public Iterator<Change> entriesAfter(ListHead head, byte[] entry) {
+    return entriesAfter(head, entry, Long.MAX_VALUE);
+  }
+
+  /**
+   * The entries that the unfinished upload removes if it has these, without any that was edited
+   * after its floor. Those are judged when it commits.
+   */
+  public Iterator<Change> leftOutBy(ListHead head, Iterator<Change> file) {
+    return Changes.without(entriesAfter(head, NOTHING, head.getUploadFloor().getNumber()), file);
+  }
+
+  private Iterator<Change> entriesAfter(ListHead head, byte[] entry, long lastEditedIn) {
     ListRun base = head.getBase();
     int[] next = {entry.length == 0 ? 0 : pieceOf(base, entry)};
     Iterator<Change> uploaded =
         Changes.ofPieces(() -> next[0] < base.getPieces() ? piece(base.getId(), next[0]++) : null);
     Iterator<Change> merged =
-        Changes.merge(List.of(editsAfter(head, entry), Changes.after(entry, uploaded)));
+        Changes.merge(
+            List.of(editsAfter(head, entry, lastEditedIn), Changes.after(entry, uploaded)));
     return Changes.filter(merged, Change::present);
   }
 
-  private Iterator<Change> editsAfter(ListHead head, byte[] entry) {
+  private Iterator<Change> editsAfter(ListHead head, byte[] entry, long lastEditedIn) {
     byte[][] last = {entry};
     return Changes.ofPieces(
         () -> {
@@ -276,7 +388,9 @@ public final class ListRows {
               edits(editKey(join(last[0], new byte[1])), editKey(afterAll()), PAGE_ROWS);
           for (ListEntry edit : edits) {
             last[0] = edit.getTextBytes().toByteArray();
-            if (counts(head, edit)) {
+            if (edit.getVersion().getNumber() > lastEditedIn) {
+              page.add(Change.of(edit.getText(), false));
+            } else if (counts(head, edit)) {
               page.add(Change.of(edit));
             }
           }
@@ -302,12 +416,62 @@ public final class ListRows {
           }
           return found.size() < limit;
         });
-    return found;
+    int edited = found.size();
+    scanNotes(
+        head.getBase(),
+        entry,
+        note -> {
+          if (!isEdited(head, note)) {
+            found.add(note.toBuilder().setVersion(head.getBaseVersion()).build());
+          }
+          return found.size() - edited < limit;
+        });
+    return first(
+        found,
+        Comparator.comparing(
+            ListEntry::getTextBytes, ByteString.unsignedLexicographicalComparator()),
+        limit);
   }
 
-  /** The first edits that expire at all, by their expiry. */
+  /** Shows the visitor the entries after this one that a run's upload has annotated. */
+  public void scanNotes(ListRun run, byte[] entry, Predicate<ListEntry> visitor) {
+    long upload = ListCommands.uploadOf(run.getId());
+    if (run.getAnnotated()) {
+      store.scan(
+          STATE,
+          noteKey(upload, join(entry, new byte[1])),
+          noteKey(upload, afterAll()),
+          (key, row) -> visitor.test(Protos.parse(ListEntry.parser(), row)));
+    }
+  }
+
+  /**
+   * The first entries that expire at all, by their expiry. Some may no longer {@link #counts
+   * count}.
+   */
   public List<ListEntry> expiring(int limit) {
-    return edits(expiryKey(Long.MIN_VALUE, NOTHING), expiryKey(Long.MAX_VALUE, NOTHING), limit);
+    ListHead head = head();
+    List<ListEntry> found =
+        edits(expiryKey(Long.MIN_VALUE, NOTHING), expiryKey(Long.MAX_VALUE, NOTHING), limit);
+    for (ListEntry note : dueIn(head.getBase(), limit)) {
+      found.add(
+          isEdited(head, note) ? note : note.toBuilder().setVersion(head.getBaseVersion()).build());
+    }
+    return first(found, Comparator.comparingLong(ListEntry::getExpiresMs), limit);
+  }
+
+  List<ListEntry> dueIn(ListRun upload, int limit) {
+    return upload.getAnnotated()
+        ? edits(
+            dueKey(upload.getId(), Long.MIN_VALUE, NOTHING),
+            dueKey(upload.getId() + 1, Long.MIN_VALUE, NOTHING),
+            limit)
+        : List.of();
+  }
+
+  private static List<ListEntry> first(
+      List<ListEntry> entries, Comparator<ListEntry> order, int limit) {
+    return entries.stream().sorted(order).limit(limit).toList();
   }
 
   /**

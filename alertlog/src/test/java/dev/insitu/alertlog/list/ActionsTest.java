@@ -1,5 +1,6 @@
 package dev.insitu.alertlog.list;
 
+import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.ADDED;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.EXTENDED;
 import static dev.insitu.protocol.proto.ActionOutcome.Result.INVALID_KEY;
@@ -14,8 +15,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.insitu.alertlog.TestLog;
 import dev.insitu.alertlog.change.AuditTrail;
 import dev.insitu.alertlog.store.InMemoryStore;
-import dev.insitu.protocol.list.Change;
-import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.alertlog.store.Rows;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ActionOutcome.Result;
@@ -25,23 +26,30 @@ import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.FirstFilling;
 import dev.insitu.protocol.proto.ListEntry;
-import dev.insitu.protocol.proto.ListRun;
+import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Shadow;
-import dev.insitu.testing.KnownBug;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class ActionsTest {
   private static final String LIST = "barred";
   private static final long HOUR_MS = 3_600_000;
   private static final long T = 1_000 * HOUR_MS;
 
-  private final InMemoryStore store = new InMemoryStore();
-  private final TestLog log = new TestLog(store);
+  private InMemoryStore store;
+  private TestLog log;
 
   ActionsTest() {
+    startAt(FeatureLevel.NEWEST);
+  }
+
+  private void startAt(FeatureLevel level) {
+    store = new InMemoryStore();
+    log = new TestLog(store, level);
     put("brief", "FOR 1 MINUTE AT MOST 3 PER HOUR");
     put("lasting", "");
   }
@@ -103,12 +111,16 @@ class ActionsTest {
   }
 
   private void upload(long id, String only, long atMs) {
-    log.apply(
-        ListCommands.begin(LIST, id),
-        ListCommands.stage(
-            LIST, id, 0, ChangeWriter.piece(List.of(Change.of(only, true)).iterator(), 99)),
-        ListCommands.commit(
-            LIST, ListRun.newBuilder().setId(id).setPieces(1).setChanges(1).build(), null, atMs));
+    ask(id, atMs, only).begin().stage().commit(atMs);
+  }
+
+  private TestUpload ask(long id, long atMs, String... file) {
+    return new TestUpload(log, LIST, id, TestUpload.lasting(file), atMs);
+  }
+
+  private void raiseLevel() {
+    RaiseLevel.Builder raise = RaiseLevel.newBuilder().setLevel(FeatureLevel.V16.number());
+    log.apply(new Command.Envelope(CommandBody.newBuilder().setRaiseLevel(raise).build()));
   }
 
   @Test
@@ -161,8 +173,10 @@ class ActionsTest {
     assertThat(log.state.actionTallies().addedInLastHour(tally, T + HOUR_MS + 1_500)).isEqualTo(2);
   }
 
-  @Test
-  void aRemovalOutlastsLaterActionsExpiriesAndUploads() {
+  @ParameterizedTest
+  @EnumSource(names = {"V15", "V16"})
+  void aRemovalOutlastsLaterActionsExpiriesAndUploads(FeatureLevel level) {
+    startAt(level);
     act("brief", "+1", T);
     remove("+1", T + 100);
     assertThat(act("lasting", "+1", T + 99, T + 200)).isEqualTo(REMOVED);
@@ -177,8 +191,10 @@ class ActionsTest {
         .isEqualTo(ADDED);
   }
 
-  @Test
-  void aPutRemovesOnlyWhatItLeavesOut() {
+  @ParameterizedTest
+  @EnumSource(names = {"V15", "V16"})
+  void aPutRemovesOnlyWhatItLeavesOut(FeatureLevel level) {
+    startAt(level);
     act("lasting", "gone", T);
     act("lasting", "kept", T);
     upload(2, "kept", T + 100);
@@ -188,8 +204,10 @@ class ActionsTest {
     assertThat(act("brief", "new", T + 50, T + 200)).isEqualTo(ADDED);
   }
 
-  @Test
-  void aPutRemovesWhatAPersonOrAnEarlierPutHadAdded() {
+  @ParameterizedTest
+  @EnumSource(names = {"V15", "V16"})
+  void aPutRemovesWhatAPersonOrAnEarlierPutHadAdded(FeatureLevel level) {
+    startAt(level);
     upload(2, "uploaded", T);
     log.apply(
         ListCommands.edit(
@@ -209,8 +227,10 @@ class ActionsTest {
         .containsExactly("added", "new", "other");
   }
 
-  @Test
-  void aLaterPutDoesNotRemoveAnEntryAgain() {
+  @ParameterizedTest
+  @EnumSource(names = {"V15", "V16"})
+  void aLaterPutDoesNotRemoveAnEntryAgain(FeatureLevel level) {
+    startAt(level);
     act("lasting", "gone", T);
     act("lasting", "first", T);
     upload(2, "first", T + 100);
@@ -224,22 +244,62 @@ class ActionsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The log does not know which put has dropped it.",
-      withExceptions = KnownBug.class)
   void norDoesOneAfterAnEmptyPut() {
     act("lasting", "gone", T);
-    log.apply(
-        ListCommands.begin(LIST, 2),
-        ListCommands.commit(LIST, ListRun.newBuilder().setId(2).build(), null, T + 100));
+    ask(2, T + 100).begin().stage().commit(T + 100);
     upload(4, "second", T + 200);
 
-    var result = act("lasting", "gone", T + 150, T + 300);
-    KnownBug.breaks(() -> assertThat(result).isEqualTo(ADDED));
+    assertThat(act("lasting", "gone", T + 99, T + 300)).isEqualTo(REMOVED);
+    assertThat(act("lasting", "gone", T + 150, T + 300)).isEqualTo(ADDED);
   }
 
   @Test
-  void aWindowFromBeforeTheLastTwoPutsAddsNothing() {
+  void whatAPutHasRemovedIsKeptUntilNoAlertCanComeForAnEarlierWindow() {
+    upload(2, "first", T);
+    upload(4, "second", T + 100);
+    upload(6, "third", T + 200);
+    log.apply(TestLog.settled(T + HOUR_MS));
+
+    assertThat(act("lasting", "first", T + 99, T + HOUR_MS)).isEqualTo(REMOVED);
+    assertThat(act("lasting", "never listed", T + 99, T + HOUR_MS)).isEqualTo(ADDED);
+    int pieces = rowsOf("list piece/");
+    log.apply(TestLog.settled(T + 2 * HOUR_MS));
+    assertThat(rowsOf("list piece/")).isEqualTo(pieces - 2);
+    assertThat(rowsOf("list left out/")).isZero();
+  }
+
+  private int rowsOf(String prefix) {
+    List<byte[]> keys = new ArrayList<>();
+    store.scan(STATE, Rows.of(prefix), Rows.of(prefix + "~"), (key, row) -> keys.add(key));
+    return keys.size();
+  }
+
+  @Test
+  void anUploadThatSpansTheUpgradeKeepsTheChangesAndRemovalsOfBothLevels() {
+    startAt(FeatureLevel.V15);
+    upload(2, "dropped", T);
+    upload(4, "other", T + 100);
+    act("lasting", "earlier", T + 110);
+    TestUpload slow = ask(6, T + 200, "filed", "lifted").begin().stage();
+    act("brief", "filed", T + 210);
+    act("brief", "meanwhile", T + 210);
+    act("brief", "lifted", T + 210);
+    remove("lifted", T + 220);
+    raiseLevel();
+    assertThat(act("brief", "dropped", T + 99, T + 230)).isEqualTo(REMOVED);
+    slow.commit(T + 300);
+
+    ListRows rows = log.state.lists().rows(LIST);
+    assertThat(rows.page(rows.head(), "", 9))
+        .map(it -> it.getText() + " " + it.hasExpiresMs())
+        .containsExactly("filed false", "meanwhile true");
+    assertThat(act("brief", "dropped", T + 98, T + 400)).isEqualTo(REMOVED);
+    assertThat(act("brief", "earlier", T + 199, T + 400)).isEqualTo(REMOVED);
+  }
+
+  @Test
+  void atLevel15AWindowFromBeforeTheLastTwoPutsAddsNothing() {
+    startAt(FeatureLevel.V15);
     upload(2, "first", T);
     upload(4, "second", T + 100);
     upload(6, "third", T + 200);

@@ -49,6 +49,7 @@ final class BackupRoutes {
                       json -> {
                         json.writeStringField("standing", word(compared.standing()));
                         json.writeBooleanField("may_lack_changes", compared.mayLackChanges());
+                        json.writeBooleanField("takes_notes", compared.takesNotes());
                       }));
     }
     return coordinator

@@ -11,6 +11,7 @@ import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.SavedBatch;
 import dev.insitu.site.store.EventPage;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -91,7 +92,11 @@ public interface SiteApi extends NodeApi {
   CompletableFuture<EventPage> read(String stream, long fromSeq, int limit);
 
   /** A list, and the versions that the site's events are tested against. */
-  record ListCopy(String name, List<SiteLists.Version> versions, List<Change> entries) {}
+  record ListCopy(
+      String name,
+      List<SiteLists.Version> versions,
+      List<Change> entries,
+      Map<String, Long> expiries) {}
 
   /** Asks this member's copy, without a turn on its core. It fails if that copy may be behind. */
   default CompletableFuture<SiteLists.Found> findEntry(String list, String text, boolean prefix) {

@@ -93,7 +93,7 @@ final class SiteListRoutes {
                     writeLatest(json, list);
                     writeVersions(json, list);
                     if (limit > 0) {
-                      writeEntries(json, list.entries().stream().map(Change::text).toList(), limit);
+                      writeEntries(json, list, limit);
                     }
                   });
             });
@@ -126,12 +126,16 @@ final class SiteListRoutes {
     }
   }
 
-  private static void writeEntries(JsonGenerator json, List<String> entries, int limit)
+  private static void writeEntries(JsonGenerator json, SiteApi.ListCopy list, int limit)
       throws IOException {
+    List<String> entries = list.entries().stream().map(Change::text).toList();
     json.writeArrayFieldStart("entries");
     for (String entry : entries) {
       json.writeStartObject();
       json.writeStringField("entry", entry);
+      if (list.expiries().containsKey(entry)) {
+        json.writeNumberField("expires_at", list.expiries().get(entry));
+      }
       json.writeEndObject();
     }
     json.writeEndArray();

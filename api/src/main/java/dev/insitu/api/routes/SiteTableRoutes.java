@@ -7,6 +7,7 @@ import dev.insitu.api.http.Route;
 import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** Shows a site's copy of each table, and which version it looks each event up in. */
@@ -61,7 +62,7 @@ final class SiteTableRoutes {
     return lists.stream()
         .filter(list -> list.name().equals(table.name()))
         .findAny()
-        .orElse(new SiteApi.ListCopy(table.name(), List.of(), List.of()));
+        .orElse(new SiteApi.ListCopy(table.name(), List.of(), List.of(), Map.of()));
   }
 
   private static void write(JsonGenerator json, TableSchema table, SiteApi.ListCopy copy)

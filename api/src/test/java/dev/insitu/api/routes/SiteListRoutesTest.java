@@ -11,6 +11,7 @@ import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.site.list.SiteLists;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -27,7 +28,8 @@ class SiteListRoutesTest {
           new SiteLists.Version(ListVersion.newBuilder().setNumber(number).build(), 0);
       return completedFuture(
           List.of(
-              new ListCopy("barred", List.of(version), List.of(Change.of("e" + number, true)))));
+              new ListCopy(
+                  "barred", List.of(version), List.of(Change.of("e" + number, true)), Map.of())));
     }
   }
 

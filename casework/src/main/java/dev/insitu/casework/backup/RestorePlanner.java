@@ -12,6 +12,7 @@ import dev.insitu.alertlog.records.RecordLog;
 import dev.insitu.casework.cases.CaseHandler;
 import dev.insitu.casework.cases.CaseMerge;
 import dev.insitu.casework.cases.CaseRows;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.message.Command;
@@ -85,8 +86,9 @@ public final class RestorePlanner {
 
   /**
    * @param mayLackChanges whether a site may hold a change since the backup that this log has lost
+   * @param takesNotes whether an upload can bring its entries' reasons and expiries
    */
-  public record Compared(ListStanding standing, boolean mayLackChanges) {}
+  public record Compared(ListStanding standing, boolean mayLackChanges, boolean takesNotes) {}
 
   private final AlertLogStateMachine state;
   private final BackupHead head;
@@ -172,7 +174,8 @@ public final class RestorePlanner {
   }
 
   /**
-   * An upload has brought the entries back. This adds their reasons and expiries, under its date.
+   * Gives entries the reasons that the sites did not keep. Before level 16 it also adds the reasons
+   * and expiries after a restore's upload, under its date.
    */
   private void plan(SavedList saved) {
     ListRows rows = state.lists().rows(saved.getName());
@@ -180,6 +183,7 @@ public final class RestorePlanner {
     for (ListEntry entry : saved.getAnnotatedList()) {
       ListEntry found = rows.find(own, entry.getText()).orElse(null);
       if (found != null
+          && ListDigest.ofNote(found) != ListDigest.ofNote(entry)
           && ((standsAsUploaded(found, own) && isUploadOf(saved, own))
               || (own.getLacksReasons() && hasLostReason(found, entry)))) {
         EditList.Builder edit =
@@ -324,7 +328,8 @@ public final class RestorePlanner {
     return new Compared(
         standingOf(saved),
         state.mayHaveLostRules(nowMs)
-            || state.lossFoundMs().orElse(Long.MIN_VALUE) > head.getTakenMs());
+            || state.lossFoundMs().orElse(Long.MIN_VALUE) > head.getTakenMs(),
+        state.catalog().level().allows(FeatureLevel.V16));
   }
 
   /** A list that the log has lost may still be in use at the sites, in a later version. */
@@ -345,7 +350,9 @@ public final class RestorePlanner {
       if (own.getVersion().equals(saved.getVersion()) && !own.getVersion().hasEditedMs()) {
         return ListStanding.SAME;
       }
-      if (ListDigest.hasEntries(rows, own, saved)) {
+      boolean lacksFilling =
+          own.getVersion().getNumber() == 0 && saved.getVersion().getNumber() > 0;
+      if (!lacksFilling && ListDigest.hasEntries(rows, own, saved)) {
         if (ListDigest.hasNotes(rows, own, saved)) {
           return ListStanding.SAME;
         }
@@ -376,7 +383,9 @@ public final class RestorePlanner {
 
   /** A rule that acts before the operator gets to restore its list must not keep that out. */
   private static boolean hasOnlyActionsAfter(long atMs, ListRows rows, ListHead own) {
-    boolean[] only = {editedMs(own.getBaseVersion()) <= atMs};
+    long uploadedMs =
+        own.hasBroughtBackMs() ? own.getBroughtBackMs() : editedMs(own.getBaseVersion());
+    boolean[] only = {uploadedMs <= atMs};
     rows.scanFeed(
         rows.versionAt(own, atMs).getNumber(),
         edit -> only[0] &= !edit.getRule().isEmpty() || edit.getVersion().hasEditedMs());

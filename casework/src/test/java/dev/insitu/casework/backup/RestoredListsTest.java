@@ -7,6 +7,7 @@ import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.casework.Casework;
 import dev.insitu.casework.backup.RestorePlanner.ListStanding;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BackupPiece;
@@ -29,7 +30,8 @@ import net.jqwik.api.ShrinkingMode;
 
 /**
  * Draws histories of a list's edits, backups, losses and restores. Users go on editing between any
- * two steps of a restore, and some restores are interrupted and run again.
+ * two steps of a restore, and some restores are interrupted and run again. This is level 15, where
+ * reasons and expiries follow the upload. {@link OneOrderTest} has the later ones.
  */
 class RestoredListsTest {
   private static final String LIST = "barred";
@@ -51,7 +53,7 @@ class RestoredListsTest {
 
     private long editedMs;
     private InMemoryStore store = new InMemoryStore();
-    private TestLog log = new TestLog(Casework::openLog, store);
+    private TestLog log = new TestLog(Casework::openLog, store, FeatureLevel.V15);
     private long nowMs = 1_000_000;
 
     History(SplittableRandom random) {
@@ -123,7 +125,7 @@ class RestoredListsTest {
 
     private void lose() {
       store = new InMemoryStore();
-      log = new TestLog(Casework::openLog, store);
+      log = new TestLog(Casework::openLog, store, FeatureLevel.V15);
       model.clear();
       editedMs = 0;
     }

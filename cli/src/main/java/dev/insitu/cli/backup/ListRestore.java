@@ -28,13 +28,16 @@ import java.io.OutputStream;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Puts one list or table back as an ordinary upload, and then gives its entries their reasons and
- * expiries. Both wait in temporary files meanwhile.
+ * Puts one list or table back as an ordinary upload, whose lines have the reasons and expiries.
+ * Before level 16 those follow the upload as edits. All waits in temporary files meanwhile.
  */
 record ListRestore(
     RestoreSteps steps, Optional<TableSchema> table, Path entries, Path annotations) {
@@ -73,10 +76,12 @@ record ListRestore(
         OutputStream notes = Files.newOutputStream(annotations)) {
       for (SavedList part = first; ; part = reader.next().getList()) {
         Set<String> expired = new HashSet<>();
+        Map<String, ListEntry> noted = new HashMap<>();
         for (ListEntry entry : part.getAnnotatedList()) {
           if (entry.hasExpiresMs() && entry.getExpiresMs() <= nowMs) {
             expired.add(entry.getText());
           } else {
+            noted.put(entry.getText(), entry);
             list.setNotesDigest(list.getNotesDigest() + ListDigest.ofNote(entry));
           }
         }
@@ -90,7 +95,7 @@ record ListRestore(
             changes.advance(); ) {
           Change entry = changes.change();
           if (!expired.contains(entry.text())) {
-            lines.append(lineOf(entry)).append('\n');
+            lines.append(lineOf(entry, noted.get(entry.text()))).append('\n');
             list.setSize(list.getSize() + 1).setDigest(list.getDigest() + entry.digest());
           }
         }
@@ -101,14 +106,22 @@ record ListRestore(
     }
   }
 
-  private String lineOf(Change entry) {
+  private String lineOf(Change entry, @Nullable ListEntry note) {
     return table
         .map(
             it ->
                 new String(
                     Json.object(json -> Json.writeRow(json, it, TableRows.valuesOf(entry, it))),
                     UTF_8))
-        .orElseGet(() -> ListFile.format(entry.text()));
+        .orElseGet(() -> ListFile.format(entry.text(), note));
+  }
+
+  private Path withoutNotes() throws IOException {
+    Path bare = entries.resolveSibling("bare entries");
+    try (Writer lines = Files.newBufferedWriter(bare)) {
+      ListFile.read(entries, entry -> lines.append(ListFile.format(entry)).append('\n'));
+    }
+    return bare;
   }
 
   /** Sites tell of their lists a moment after the coordinators have started. */
@@ -143,6 +156,8 @@ record ListRestore(
     Query query = list.getSize() == 0 ? Query.NONE.with("empty", true) : Query.NONE;
     String path =
         (table.isPresent() ? "/v1/tables/" : "/v1/lists/") + Nodes.segment(list.getName());
+    boolean isOneChange = table.isPresent() || compared.path("takes_notes").asBoolean();
+    Path file = isOneChange ? entries : withoutNotes();
     JsonNode put;
     if (standing.equals("older")) {
       // Under its old date, it is no change that a newer backup would have to keep. It counts as
@@ -152,7 +167,7 @@ record ListRestore(
               .coordinators()
               .upload(
                   query.with("changed_at", editedMs(list.getVersion())).on(path),
-                  entries,
+                  file,
                   beganMs - Time.CLOCKS_DIFFER_MS);
     } else if (!overwrite) {
       // All that rules have added since the backup stays on top of it.
@@ -160,11 +175,13 @@ record ListRestore(
       put =
           steps
               .coordinators()
-              .uploadAsOf(query.with("changed_at", savedMs).on(path), entries, savedMs);
+              .uploadAsOf(query.with("changed_at", savedMs).on(path), file, savedMs);
     } else {
-      put = steps.coordinators().upload(path, query, entries);
+      put = steps.coordinators().upload(path, query, file);
     }
-    sendAnnotations(SavedList.newBuilder().setRestoredAs(put.get("version").asLong()).build());
+    if (!isOneChange) {
+      sendAnnotations(SavedList.newBuilder().setRestoredAs(put.get("version").asLong()).build());
+    }
     return "restored";
   }
 

@@ -9,6 +9,7 @@ import dev.insitu.cli.client.Nodes;
 import dev.insitu.cli.client.Query;
 import dev.insitu.cli.client.Target;
 import dev.insitu.ingest.ListFile;
+import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.rules.ListEntries;
 import java.io.IOException;
 import java.io.Writer;
@@ -61,10 +62,10 @@ public final class ListsCommand {
   private static long copyEntries(Path from, Path to) throws IOException {
     long[] lines = {0};
     try (Writer copy = Files.newBufferedWriter(to)) {
-      ListFile.read(
+      ListFile.readNoted(
           from,
-          entry -> {
-            copy.append(ListFile.format(entry)).append('\n');
+          (entry, note) -> {
+            copy.append(ListFile.format(entry, note)).append('\n');
             lines[0]++;
           });
     }
@@ -183,11 +184,20 @@ public final class ListsCommand {
             }
           });
     } else if (allEntries) {
-      LIST.printAllItems(nodes, output, name, it -> ListFile.format(it.get("entry").asText()));
+      LIST.printAllItems(nodes, output, name, it -> lineOf(it, site != null));
     } else {
       JsonNode answer = LIST.firstPage(nodes, name);
       output.result(answer, () -> printList(output, answer));
     }
+  }
+
+  /** A site's copy is for putting a lost list back, so its entries keep their expiries. */
+  private static String lineOf(JsonNode entry, boolean isOfSite) {
+    return ListFile.format(
+        entry.get("entry").asText(),
+        isOfSite && entry.has("expires_at")
+            ? ListEntry.newBuilder().setExpiresMs(entry.get("expires_at").asLong()).build()
+            : null);
   }
 
   /** Leaves a list alone that exists. */

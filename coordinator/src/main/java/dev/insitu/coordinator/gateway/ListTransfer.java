@@ -42,6 +42,8 @@ final class ListTransfer {
    */
   private static final long EDITS_EVERY_MS = 750;
 
+  private static final int NOTES_A_READ = 1_000;
+
   private static final int FEW_EDITS_BYTES = 1_200;
 
   /** Names the edits that bring any site from one version to another. */
@@ -225,12 +227,18 @@ final class ListTransfer {
     ListVersion through = holding.getThrough();
     boolean resumes =
         holding.getRun() == run.getId()
-            && through.getNumber() > start.getNumber()
-            && rows.hasHad(through);
+            && (!through.getNotedThrough().isEmpty()
+                || (through.getNumber() > start.getNumber() && rows.hasHad(through)));
     ListVersion from = resumes ? through : start;
     ListEdits.Builder edits =
         ListEdits.newBuilder().setRun(run.getId()).setFrom(from).setTo(from).setComplete(true);
     ChangeWriter changes = new ChangeWriter();
+    if (from.getNumber() == start.getNumber() && addUploaded(rows, run, changes, edits)) {
+      sentRun = 0;
+      return wasReplaced(rows, head)
+          ? null
+          : ListUpdate.newBuilder().setEdits(edits.setChanges(changes.toBytes()));
+    }
     if (lacksFirst(head)) {
       if (head.getFirst().hasEdit()) {
         add(head.getFirst().getEdit(), changes, edits);
@@ -261,16 +269,40 @@ final class ListTransfer {
       edits.setTo(head.getVersion());
     }
     if (edits.getComplete() && head.getExpiriesSentFrom() > 0) {
-      // Only the edits of a run have expiries, and the site has got those at this level.
+      // A run's expiries come as edits, and the site has got those at this level.
       edits.setAllExpiries(
           run.getId() != 0 && head.getBaseVersion().getNumber() >= head.getExpiriesSentFrom());
     }
-    // An upload that was committed during the scan has taken rows away.
-    if (!rows.head().getBase().equals(head.getBase())) {
+    if (wasReplaced(rows, head)) {
       return null;
     }
     recent.put(span, edits.setChanges(changes.toBytes()).build());
     return ListUpdate.newBuilder().setEdits(recent.get(span));
+  }
+
+  /** An upload that was committed during a scan has taken rows away. */
+  private static boolean wasReplaced(ListRows rows, ListHead head) {
+    return !rows.head().getBase().equals(head.getBase());
+  }
+
+  /**
+   * The expiries that have come with an upload go on top of its run before any edit does, so the
+   * site never uses the entries without them. Returns false once the site has them all.
+   */
+  private boolean addUploaded(
+      ListRows rows, ListRun run, ChangeWriter changes, ListEdits.Builder edits) {
+    int[] read = {0};
+    rows.scanNotes(
+        run,
+        edits.getFrom().getNotedThroughBytes().toByteArray(),
+        entry -> {
+          if (entry.hasExpiresMs()) {
+            add(entry, changes, edits);
+          }
+          edits.setComplete(false).getToBuilder().setNotedThrough(entry.getText());
+          return ++read[0] < NOTES_A_READ && changes.size() < ChangeWriter.PIECE_BYTES;
+        });
+    return read[0] > 0;
   }
 
   private boolean lacksExpiries(ListHead head) {

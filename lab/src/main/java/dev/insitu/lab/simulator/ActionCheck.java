@@ -8,13 +8,18 @@ import dev.insitu.casework.Casework;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.ActionResults;
+import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.protocol.proto.ActionOutcome.Result;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.EditList;
+import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListVersion;
+import dev.insitu.protocol.proto.StageListPiece;
 import dev.insitu.rules.Action;
 import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.Rule;
@@ -27,6 +32,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -40,6 +46,28 @@ final class ActionCheck implements StateHandler {
 
   private record Place(String list, String entry) {}
 
+  /** An alert that has acted: the end of its window, and up to when it has barred its key. */
+  private record Bar(String entry, long endMs, long untilMs) {}
+
+  /** An unfinished upload, and what has happened since it began. */
+  private static final class Put {
+    final long id;
+    final Set<String> listed;
+    final Set<String> file = new HashSet<>();
+    final Set<String> edited = new HashSet<>();
+    final Set<String> expired = new HashSet<>();
+
+    /** The removals that have found nothing to remove. */
+    final Map<String, Long> unlistedMs = new HashMap<>();
+
+    final List<Bar> bars = new ArrayList<>();
+
+    Put(long id, Set<String> listed) {
+      this.id = id;
+      this.listed = listed;
+    }
+  }
+
   private final AlertLogStateMachine log;
   private final Consumer<String> breaches;
 
@@ -48,13 +76,10 @@ final class ActionCheck implements StateHandler {
 
   private final Map<Place, Long> removedMs = new HashMap<>();
 
-  /** The entries that a put has dropped, and on which no alert has acted since. */
-  private final Set<Place> dropped = new HashSet<>();
+  /** The puts that have left out an entry which expired while they were on their way. */
+  private final Map<Place, Long> perhapsRemovedMs = new HashMap<>();
 
-  private final Set<Place> everDropped = new HashSet<>();
-
-  /** When each list was put, the latest first. */
-  private final Map<String, List<Long>> putMs = new HashMap<>();
+  private final Map<String, Put> puts = new HashMap<>();
 
   private final Map<String, List<Long>> addedMs = new HashMap<>();
   private final Map<Result, Integer> results = new EnumMap<>(Result.class);
@@ -98,28 +123,65 @@ final class ActionCheck implements StateHandler {
       expect(alert);
     } else if (body.hasEditList()) {
       expect(body.getEditList());
+    } else if (body.hasBeginListUpload()) {
+      afterCommand = () -> noteBegun(body.getBeginListUpload().getList());
+    } else if (body.hasStageListPiece()) {
+      StageListPiece piece = body.getStageListPiece();
+      Put put = puts.get(piece.getList());
+      if (put != null && put.id == piece.getRun()) {
+        ChangeReader.all(piece.getChanges().toByteArray()).forEach(it -> put.file.add(it.text()));
+      }
     } else if (body.hasCommitListUpload()) {
-      String list = body.getCommitListUpload().getList();
-      ListVersion before = log.lists().head(list).getVersion();
-      List<ListEntry> listed =
-          log.lists().rows(list).page(log.lists().head(list), "", Integer.MAX_VALUE);
-      afterCommand = () -> notePut(list, before, listed);
+      CommitListUpload commit = body.getCommitListUpload();
+      if (puts.containsKey(commit.getList())
+          && log.lists().head(commit.getList()).getUpload() == commit.getBase().getId()) {
+        Put put = Objects.requireNonNull(puts.remove(commit.getList()));
+        afterCommand = () -> judge(put, commit);
+      }
     } else if (body.hasExpireListEntries()) {
-      long atMs = body.getExpireListEntries().getAtMs();
-      afterCommand =
-          () ->
-              owedUntilMs
-                  .entrySet()
-                  .removeIf(owed -> owed.getValue() <= atMs && find(owed.getKey()).isEmpty());
+      afterCommand = () -> noteExpired(body.getExpireListEntries());
+    }
+  }
+
+  private void noteBegun(String list) {
+    ListHead head = log.lists().head(list);
+    Put put = puts.get(list);
+    if (head.getUpload() != 0 && (put == null || put.id != head.getUpload())) {
+      puts.put(list, new Put(head.getUpload(), entriesOf(list)));
+    }
+  }
+
+  private Set<String> entriesOf(String list) {
+    Set<String> entries = new HashSet<>();
+    log.lists()
+        .rows(list)
+        .entriesAfter(log.lists().head(list), new byte[0])
+        .forEachRemaining(entry -> entries.add(entry.text()));
+    return entries;
+  }
+
+  private void noteExpired(ExpireListEntries expire) {
+    owedUntilMs
+        .entrySet()
+        .removeIf(owed -> owed.getValue() <= expire.getAtMs() && find(owed.getKey()).isEmpty());
+    Put put = puts.get(expire.getList());
+    if (put != null) {
+      Set<String> left = entriesOf(expire.getList());
+      put.listed.stream().filter(entry -> !left.contains(entry)).forEach(put.expired::add);
     }
   }
 
   private void expect(EditList edit) {
     for (ListEntry entry : edit.hasEntry() ? List.of(edit.getEntry()) : edit.getSeveralList()) {
       Place place = new Place(edit.getList(), entry.getText());
+      Put put = puts.get(edit.getList());
+      boolean changes = entry.getPresent() || find(place).isPresent();
+      if (put != null && (changes || !edit.hasEntry())) {
+        put.edited.add(entry.getText());
+        put.unlistedMs.compute(entry.getText(), (same, old) -> changes ? null : edit.getAtMs());
+      }
       if (!entry.getPresent() && find(place).isPresent()) {
         removedMs.put(place, edit.getAtMs());
-        dropped.remove(place);
         owedUntilMs.remove(place);
       } else if (entry.getPresent()) {
         owedUntilMs.computeIfPresent(place, (same, old) -> endOf(entry));
@@ -127,29 +189,39 @@ final class ActionCheck implements StateHandler {
     }
   }
 
-  private void notePut(String list, ListVersion before, List<ListEntry> listed) {
-    ListVersion after = log.lists().head(list).getVersion();
-    if (after.equals(before)) {
-      return;
-    }
-    putMs.computeIfAbsent(list, any -> new ArrayList<>()).add(0, after.getChangedMs());
-    for (ListEntry entry : listed) {
-      Place place = new Place(list, entry.getText());
-      if (find(place).isEmpty()) {
-        owedUntilMs.remove(place);
-        dropped.add(place);
-        everDropped.add(place);
-        removedMs.put(place, after.getChangedMs());
+  /** An entry that no person has edited meanwhile is the file's, or else what later alerts give. */
+  private void judge(Put put, CommitListUpload commit) {
+    long askedMs = commit.hasAskedMs() ? commit.getAskedMs() : commit.getAtMs();
+    Map<String, Long> wantedMs = new HashMap<>();
+    for (Bar bar : put.bars) {
+      if (bar.endMs() >= askedMs
+          || !put.listed.contains(bar.entry())
+          || put.expired.contains(bar.entry())) {
+        wantedMs.merge(bar.entry(), bar.untilMs(), Math::max);
       }
     }
-  }
-
-  /** The log knows what the last put has dropped. Of the puts before, it knows only the time. */
-  private long mayCountAsRemovedMs(Place place) {
-    return putMs.getOrDefault(place.list(), List.of()).stream()
-        .skip(everDropped.contains(place) ? 0 : 1)
-        .findFirst()
-        .orElse(Time.MIN_TIME);
+    put.file.forEach(entry -> wantedMs.put(entry, Long.MAX_VALUE));
+    Set<String> all = new HashSet<>(put.listed);
+    all.addAll(wantedMs.keySet());
+    for (String entry : all) {
+      Place place = new Place(commit.getList(), entry);
+      long foundMs = find(place).map(ActionCheck::endOf).orElse(Time.MIN_TIME);
+      long owedMs = wantedMs.getOrDefault(entry, Time.MIN_TIME);
+      Long unlistedMs = put.unlistedMs.get(entry);
+      if (unlistedMs != null && put.file.contains(entry)) {
+        removedMs.merge(place, unlistedMs, Math::max);
+      }
+      if (!put.edited.contains(entry)
+          && foundMs != owedMs
+          && Math.max(foundMs, owedMs) > commit.getAtMs()) {
+        breaches.accept("a put has left " + place + " until " + foundMs + ", not " + owedMs);
+      }
+      if (put.listed.contains(entry) && !put.file.contains(entry)) {
+        (put.expired.contains(entry) ? perhapsRemovedMs : removedMs)
+            .merge(place, askedMs, Math::max);
+      }
+      owedUntilMs.computeIfPresent(place, (same, old) -> find(place).isEmpty() ? null : foundMs);
+    }
   }
 
   private void expect(Command.Alert alert) {
@@ -191,10 +263,7 @@ final class ActionCheck implements StateHandler {
     List<Long> added = addedMs.computeIfAbsent(alert.rule(), rule -> new ArrayList<>());
     boolean isValid = ListEntries.refusal(alert.key()).isEmpty();
     boolean isCleared = alert.endMs() < removedMs.getOrDefault(place, Time.MIN_TIME);
-    boolean mayAct =
-        isValid
-            && alert.endMs() >= lossMs
-            && (!isCleared || (dropped.contains(place) && before.isPresent()));
+    boolean mayAct = isValid && alert.endMs() >= lossMs && !isCleared;
     boolean isRight =
         switch (result) {
           case ADDED ->
@@ -207,7 +276,8 @@ final class ActionCheck implements StateHandler {
               beforeMs <= nowMs
                   && countSince(runningMax(added), nowMs - HOUR_MS) >= action.mostPerHour();
           case INVALID_KEY -> !isValid;
-          case REMOVED -> isCleared || alert.endMs() < mayCountAsRemovedMs(place);
+          case REMOVED ->
+              isCleared || alert.endMs() < perhapsRemovedMs.getOrDefault(place, Time.MIN_TIME);
           case RESTORED -> alert.endMs() < lossMs;
           case LIST_UNAVAILABLE -> log.awaitsSiteSinceMs().isPresent() && lossMs > Time.MIN_TIME;
           case LIST_FULL, UNRECOGNIZED -> false;
@@ -223,8 +293,9 @@ final class ActionCheck implements StateHandler {
           alert,
           "lacks its entry");
       owedUntilMs.put(place, untilMs);
-      if (dropped.remove(place) && before.isPresent()) {
-        removedMs.remove(place);
+      Put put = puts.get(action.list());
+      if (put != null) {
+        put.bars.add(new Bar(alert.key(), alert.endMs(), wantedMs));
       }
     }
   }

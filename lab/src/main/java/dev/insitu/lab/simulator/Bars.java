@@ -106,11 +106,20 @@ final class Bars {
       edit.setEntry(edit.getSeveral(0)).clearSeveral();
     }
     diary.accept(way == 0 ? "the desk puts " + kept : "the desk lifts " + edit);
-    byte[] entry =
-        way == 0
-            ? ListUploads.entry(
-                LIST, 2 * random.nextLong(2, 1L << 60), Set.copyOf(kept), machine.nowMs())
-            : CommandCodec.encode(List.of(ListCommands.edit(edit)));
-    var unused = world.alertLog.append(machine, entry);
+    if (way == 0) {
+      long upload = 2 * random.nextLong(2, 1L << 60);
+      // Alerts act while it is on its way. Its id is the only draw, and so also gives its delay.
+      ListUploads.putSlowly(
+          world,
+          machine,
+          LIST,
+          upload,
+          ListUploads.sorted(Set.copyOf(kept)),
+          true,
+          () -> upload % 5_000);
+    } else {
+      var unused =
+          world.alertLog.append(machine, CommandCodec.encode(List.of(ListCommands.edit(edit))));
+    }
   }
 }

@@ -155,27 +155,8 @@ final class ListChanges {
     long upload = 2 * random.nextLong(2, 1L << 60);
     boolean withDifference = random.nextInt(4) > 0;
     diary.accept("the operator puts " + entries.size() + " entries into " + list);
-    var unused =
-        append(machine, List.of(ListCommands.begin(list, upload)))
-            .thenRun(
-                () ->
-                    world.timeline.after(
-                        random.nextLong(3_000),
-                        () -> {
-                          if (machine.isReady()
-                              && machine.coordinator().alertLog().lists().head(list).getUpload()
-                                  == upload) {
-                            var alsoUnused =
-                                append(
-                                    machine,
-                                    ListUploads.afterBegin(
-                                        list,
-                                        upload,
-                                        entries,
-                                        withDifference ? changesOf(machine, list).iterator() : null,
-                                        machine.nowMs()));
-                          }
-                        }));
+    ListUploads.putSlowly(
+        world, machine, list, upload, entries, withDifference, () -> random.nextLong(3_000));
   }
 
   private CompletableFuture<byte[]> append(CoordinatorMachine machine, List<Command> commands) {

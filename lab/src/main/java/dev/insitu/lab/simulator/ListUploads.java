@@ -1,6 +1,9 @@
 package dev.insitu.lab.simulator;
 
 import com.google.protobuf.ByteString;
+import dev.insitu.alertlog.list.ListHandler;
+import dev.insitu.alertlog.list.ListRows;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
@@ -9,6 +12,7 @@ import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.list.TableRows;
 import dev.insitu.protocol.message.Command;
+import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.reference.Lists;
 import java.util.ArrayList;
@@ -17,7 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.LongSupplier;
 
 /** Puts whole lists into a simulated cluster, by the commands that a real coordinator logs. */
 public final class ListUploads {
@@ -54,25 +58,49 @@ public final class ListUploads {
 
   private static byte[] entry(String list, long upload, List<Change> sorted, long nowMs) {
     List<Command> commands = new ArrayList<>(List.of(ListCommands.begin(list, upload)));
-    commands.addAll(afterBegin(list, upload, sorted, null, nowMs));
+    ListRun base = stage(commands, list, upload, sorted.iterator());
+    commands.add(ListCommands.commit(list, base, null, nowMs));
     return CommandCodec.encode(commands);
   }
 
-  /** With what the list held once the upload had begun, they also have the difference. */
-  static List<Command> afterBegin(
+  /** Begins an upload now, and ends it a while after the log has confirmed that. */
+  static void putSlowly(
+      World world,
+      CoordinatorMachine machine,
       String list,
       long upload,
       List<Change> sorted,
-      @Nullable Iterator<Change> before,
-      long nowMs) {
-    List<Command> commands = new ArrayList<>();
-    ListRun base = stage(commands, list, upload, sorted.iterator());
-    ListRun difference =
-        before == null
-            ? null
-            : stage(commands, list, upload + 1, Changes.difference(before, sorted.iterator()));
-    commands.add(ListCommands.commit(list, base, difference, nowMs));
-    return commands;
+      boolean withDifference,
+      LongSupplier delayMs) {
+    CommitListUpload.Builder commit = CommitListUpload.newBuilder().setList(list);
+    long askedMs = machine.nowMs();
+    Runnable end =
+        () -> {
+          ListHandler lists = machine.isReady() ? machine.coordinator().alertLog().lists() : null;
+          if (lists == null || lists.head(list).getUpload() != upload) {
+            return;
+          }
+          ListRows rows = lists.rows(list);
+          List<Command> commands = new ArrayList<>();
+          commit.setBase(stage(commands, list, upload, sorted.iterator()));
+          if (withDifference) {
+            Iterator<Change> before = rows.entriesAfter(rows.head(), new byte[0]);
+            commit.setDifference(
+                stage(commands, list, upload + 1, Changes.difference(before, sorted.iterator())));
+          }
+          if (lists.level().allows(FeatureLevel.V16)) {
+            Iterator<Change> leftOut = rows.leftOutBy(rows.head(), sorted.iterator());
+            commit.setLeftOut(stage(commands, list, ListCommands.leftOutRun(upload), leftOut));
+            commit.setAskedMs(askedMs);
+          }
+          commands.add(ListCommands.commit(commit.setAtMs(machine.nowMs())));
+          var unused = world.alertLog.append(machine, CommandCodec.encode(commands));
+        };
+    var unused =
+        world
+            .alertLog
+            .append(machine, CommandCodec.encode(List.of(ListCommands.begin(list, upload))))
+            .thenRun(() -> world.timeline.after(delayMs.getAsLong(), end));
   }
 
   private static ListRun stage(

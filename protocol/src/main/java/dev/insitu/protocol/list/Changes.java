@@ -5,7 +5,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
-import java.util.function.Consumer;
+import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -85,24 +85,26 @@ public final class Changes {
 
   /** One change for each entry: that of the first layer that has one. */
   public static Iterator<Change> merge(List<Iterator<Change>> layers) {
-    return merge(layers, hidden -> {});
+    return merge(layers, (upper, lower) -> upper);
   }
 
-  /** The same, and it hands on each change that it passes over. */
-  public static Iterator<Change> merge(List<Iterator<Change>> layers, Consumer<Change> hidden) {
+  /** The same, but a function chooses between the changes of an earlier and a later layer. */
+  public static Iterator<Change> merge(
+      List<Iterator<Change>> layers, BinaryOperator<Change> choice) {
     if (layers.size() <= 1) {
       return layers.isEmpty() ? Collections.emptyIterator() : layers.get(0);
     }
     int half = layers.size() / 2;
     return join(
-        merge(layers.subList(0, half), hidden),
-        merge(layers.subList(half, layers.size()), hidden),
-        (upper, lower) -> {
-          if (upper != null && lower != null) {
-            hidden.accept(lower);
-          }
-          return upper == null ? lower : upper;
-        });
+        merge(layers.subList(0, half), choice),
+        merge(layers.subList(half, layers.size()), choice),
+        (upper, lower) ->
+            upper == null ? lower : lower == null ? upper : choice.apply(upper, lower));
+  }
+
+  /** Those whose entries the others lack. */
+  public static Iterator<Change> without(Iterator<Change> changes, Iterator<Change> others) {
+    return join(changes, others, (change, other) -> other == null ? change : null);
   }
 
   /** What turns the entries of one list into those of another. */

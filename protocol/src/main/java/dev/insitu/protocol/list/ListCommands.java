@@ -9,17 +9,30 @@ import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.StageListPiece;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Makes the commands that change a list. Each may be logged twice. */
 public final class ListCommands {
+  private static final long LEFT_OUT = 1L << 62;
+
   private ListCommands() {}
+
+  /** The id of the run with the entries that an upload removes. */
+  public static long leftOutRun(long upload) {
+    return upload | LEFT_OUT;
+  }
+
+  /** The upload that a run belongs to. */
+  public static long uploadOf(long run) {
+    return run & ~1L & ~LEFT_OUT;
+  }
 
   public static Command create(String list) {
     return begin(list, 0);
   }
 
-  /** The upload's number is even, above 0, and new to the list. */
+  /** The upload's number is even, above 0, below 2^62, and new to the list. */
   public static Command begin(String list, long upload) {
     return begin(BeginListUpload.newBuilder().setList(list).setUpload(upload));
   }
@@ -37,6 +50,14 @@ public final class ListCommands {
                     .setRun(run)
                     .setNumber(number)
                     .setChanges(changes)));
+  }
+
+  /** Gives some entries of an upload their reasons and expiries. It needs level 16. */
+  public static Command annotate(String list, long upload, List<ListEntry> entries) {
+    return of(
+        CommandBody.newBuilder()
+            .setStageListPiece(
+                StageListPiece.newBuilder().setList(list).setRun(upload).addAllAnnotated(entries)));
   }
 
   /** Every piece of the runs must be in the log. */

@@ -8,6 +8,7 @@ import dev.insitu.alertlog.LostList;
 import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.host.Timers;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
@@ -16,6 +17,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.EditList;
+import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListPage;
 import dev.insitu.protocol.proto.ListRun;
@@ -39,6 +41,8 @@ import org.slf4j.LoggerFactory;
 public final class ListRecovery implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ListRecovery.class);
   private static final long POLL_MS = 1_000;
+
+  private static final int NOTES_A_COMMAND = 32;
 
   /** A client's upload makes a recovery needless, so it gets this long to finish. */
   private static final long UPLOAD_PATIENCE_MS = 120_000;
@@ -134,6 +138,7 @@ public final class ListRecovery implements AutoCloseable {
                     .setRecoversInPlaceOf(lost.head().getUpload()))));
     appender.askAfterwards(() -> true);
     abandonedMs.remove(lost.head().getUpload());
+    boolean isOneChange = state.catalog().level().allows(FeatureLevel.V16);
     for (String last = ""; ; page = sites.pageAfter(lost, last)) {
       List<Change> entries = entriesOf(page, last);
       if (state.lists().head(list).getUpload() != run.getId()) {
@@ -144,22 +149,25 @@ public final class ListRecovery implements AutoCloseable {
         break;
       }
       appender.addAll(pieces(list, run, entries));
-      appender.addAll(annotations(lost, run.getId(), entries, page));
+      appender.addAll(
+          isOneChange
+              ? notes(lost, run, entries, page)
+              : annotations(lost, run.getId(), entries, page));
       last = entries.get(entries.size() - 1).text();
     }
     if (run.getPieces() == 0) {
       appender.addAll(pieces(list, run, List.of()));
     }
     appender.drain();
+    CommitListUpload.Builder commit =
+        CommitListUpload.newBuilder()
+            .setList(list)
+            .setBase(run)
+            .setLacksReasons(true)
+            .setAtMs(Math.max(runtime.nowMs(), lost.version().getChangedMs() + 1))
+            .setEditedMs(editedMs(lost.version()));
     appender.add(
-        List.of(
-            ListCommands.commit(
-                CommitListUpload.newBuilder()
-                    .setList(list)
-                    .setBase(run)
-                    .setLacksReasons(true)
-                    .setAtMs(Math.max(runtime.nowMs(), lost.version().getChangedMs() + 1))
-                    .setEditedMs(editedMs(lost.version())))));
+        List.of(ListCommands.commit(isOneChange ? commit.setAskedMs(runtime.nowMs()) : commit)));
     appender.askAfterwards(() -> true);
   }
 
@@ -191,6 +199,25 @@ public final class ListRecovery implements AutoCloseable {
     return pieces;
   }
 
+  private List<Command> notes(
+      LostList lost, ListRun.Builder run, List<Change> entries, ListPage page) {
+    String list = lost.head().getName();
+    ListRows rows = state.lists().rows(list);
+    List<ListEntry> notes =
+        entries.stream()
+            .map(entry -> lost.asHeld(rows, entry, page))
+            .filter(ListRows::isAnnotated)
+            .toList();
+    run.setAnnotated(run.getAnnotated() || !notes.isEmpty());
+    List<Command> commands = new ArrayList<>();
+    for (int from = 0; from < notes.size(); from += NOTES_A_COMMAND) {
+      List<ListEntry> some = notes.subList(from, Math.min(notes.size(), from + NOTES_A_COMMAND));
+      commands.add(ListCommands.annotate(list, run.getId(), some));
+    }
+    return commands;
+  }
+
+  /** Before level 16, an upload can't have them itself. */
   private List<Command> annotations(
       LostList lost, long upload, List<Change> entries, ListPage page) {
     ListRows rows = state.lists().rows(lost.head().getName());

@@ -242,7 +242,7 @@ public final class ListService implements ListsApi, AutoCloseable {
         file,
         () -> {
           requireNoTable(list);
-          return UploadedFile.ofList(file);
+          return new UploadedFile.OfList(file);
         },
         changedMs,
         mayEmpty,

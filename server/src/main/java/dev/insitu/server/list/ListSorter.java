@@ -12,6 +12,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +29,7 @@ final class ListSorter implements Closeable {
   private static final long MOST_BYTES = 2L << 30;
 
   private final Path folder;
+  private final BinaryOperator<Change> choice;
   private final List<Change> held = new ArrayList<>();
   private final List<PieceFile> spilled = new ArrayList<>();
   private long heldBytes;
@@ -35,7 +37,8 @@ final class ListSorter implements Closeable {
   private long bytes;
   private @Nullable Change repeated;
 
-  ListSorter(Path folder) {
+  ListSorter(Path folder, BinaryOperator<Change> choice) {
+    this.choice = choice;
     this.folder = folder;
   }
 
@@ -69,7 +72,7 @@ final class ListSorter implements Closeable {
     for (PieceFile part : spilled) {
       parts.add(part.read());
     }
-    return Changes.merge(parts, this::noteRepeated);
+    return Changes.merge(parts, this::choose);
   }
 
   /** An entry that was dropped, once all have been read in order. */
@@ -77,8 +80,9 @@ final class ListSorter implements Closeable {
     return Optional.ofNullable(repeated);
   }
 
-  private void noteRepeated(Change change) {
-    repeated = repeated == null ? change : repeated;
+  private Change choose(Change one, Change other) {
+    repeated = repeated == null ? one : repeated;
+    return choice.apply(one, other);
   }
 
   private Iterator<Change> sortHeld() {
@@ -86,7 +90,7 @@ final class ListSorter implements Closeable {
     List<Change> distinct = new ArrayList<>(held.size());
     for (int i = 0; i < held.size(); i++) {
       if (i > 0 && Change.ORDER.compare(held.get(i - 1), held.get(i)) == 0) {
-        noteRepeated(held.get(i));
+        distinct.add(choose(distinct.remove(distinct.size() - 1), held.get(i)));
       } else {
         distinct.add(held.get(i));
       }

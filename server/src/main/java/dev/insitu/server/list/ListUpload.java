@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.alertlog.list.ListRows;
+import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.Problem;
 import dev.insitu.api.routes.Act;
 import dev.insitu.api.routes.ChangeRequest;
@@ -16,6 +17,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.CommitListUpload;
+import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.RequestStamp;
@@ -61,6 +63,7 @@ final class ListUpload {
   private final ListRows rows;
   private final RequestStamp stamp;
   private final ListVersion floor;
+  private final long askedMs;
 
   /** Call it once this node is up to date. */
   ListUpload(
@@ -100,6 +103,9 @@ final class ListUpload {
                 stamp,
                 isExact ? request.firstTryMs() : OptionalLong.empty(),
                 runtime::nowMs);
+    // A change that the request has found is earlier, even if a faster clock has dated it.
+    long foundMs = Math.min(latest.getUnversionedMs(), stamp.getLatestMs() + Time.CLOCKS_DIFFER_MS);
+    askedMs = isExact ? stamp.getLatestMs() : Math.max(stamp.getLatestMs(), foundMs);
   }
 
   /**
@@ -123,11 +129,15 @@ final class ListUpload {
     return version;
   }
 
-  void run(UploadedFile file, Path folder, long changedMs, boolean mayEmpty)
+  void run(UploadedFile file, Path folder, long changedMs, boolean saysEmpty)
       throws IOException, InterruptedException {
     try (PieceFile base = new PieceFile(folder);
-        PieceFile difference = new PieceFile(folder)) {
-      String content = "put " + sort(file, folder, base) + " " + mayEmpty;
+        NoteFile notes = new NoteFile(folder)) {
+      String content = "put " + sort(file, folder, base, notes) + " " + saysEmpty;
+      if (notes.anyWasGiven()) {
+        FeatureGate.require(state.catalog(), FeatureLevel.V16, "expiries and reasons in a file");
+      }
+      boolean mayEmpty = saysEmpty || notes.anyWasGiven();
       if (mayEmpty
           && base.changes() == 0
           && changedMs >= runtime.nowMs()
@@ -152,7 +162,7 @@ final class ListUpload {
         return;
       }
       Command commit =
-          stageAll(head, base, difference, dated(changedMs, mayEmpty && base.changes() == 0));
+          stageAll(head, folder, base, notes, dated(changedMs, mayEmpty && base.changes() == 0));
       Act act = new Act(by, Act.Kind.LIST, list, "put", "entries: " + base.changes());
       ChangeTry end =
           changes.tryOf(stamp, new Change(content, List.of(commit), List.of(act), explain));
@@ -179,15 +189,20 @@ final class ListUpload {
   }
 
   /** Returns a hash of the entries. */
-  private static long sort(UploadedFile file, Path folder, PieceFile sorted) throws IOException {
+  private long sort(UploadedFile file, Path folder, PieceFile sorted, NoteFile notes)
+      throws IOException {
     long[] hash = {0};
-    try (ListSorter sorter = new ListSorter(folder)) {
+    try (ListSorter sorter = new ListSorter(folder, file::choose)) {
       file.read(
           entry -> {
             sorter.add(entry);
             hash[0] += entry.digest();
           });
-      sorted.write(sorter.sorted(), Long.MAX_VALUE);
+      sorted.write(
+          file instanceof UploadedFile.OfList
+              ? notes.strip(sorter.sorted(), runtime.nowMs())
+              : sorter.sorted(),
+          Long.MAX_VALUE);
       if (sorter.repeated().isPresent()) {
         file.onRepeated(sorter.repeated().get());
       }
@@ -197,12 +212,24 @@ final class ListUpload {
 
   /** Logs the pieces, and returns the command that ends the upload. */
   private Command stageAll(
-      ListHead head, PieceFile base, PieceFile difference, CommitListUpload.Builder commit)
+      ListHead head, Path folder, PieceFile base, NoteFile notes, CommitListUpload.Builder commit)
       throws IOException, InterruptedException {
-    boolean differs = head.getUpload() == id && writeDifference(head, base, difference);
-    if (stage(id, base) && (!differs || stage(id + 1, difference))) {
-      commit.setList(list).setBase(base.asRun(id));
-      return ListCommands.commit(differs ? commit.setDifference(difference.asRun(id + 1)) : commit);
+    try (PieceFile difference = new PieceFile(folder);
+        PieceFile leftOut = new PieceFile(folder)) {
+      boolean differs = head.getUpload() == id && writeDifference(head, base, difference);
+      boolean tellsLeftOut = head.getUpload() == id && writeLeftOut(head, base, leftOut);
+      long leftOutRun = ListCommands.leftOutRun(id);
+      if (stage(id, base)
+          && stage(notes)
+          && (!differs || stage(id + 1, difference))
+          && (!tellsLeftOut || leftOut.changes() == 0 || stage(leftOutRun, leftOut))) {
+        commit.setList(list).setBase(base.asRun(id).toBuilder().setAnnotated(!notes.isEmpty()));
+        if (tellsLeftOut) {
+          commit.setLeftOut(leftOut.asRun(leftOutRun));
+        }
+        return ListCommands.commit(
+            differs ? commit.setDifference(difference.asRun(id + 1)) : commit);
+      }
     }
     awaitOtherTry();
     // No upload has an odd id, so the log refuses this, and with it every other try of the request.
@@ -215,6 +242,10 @@ final class ListUpload {
     CommitListUpload.Builder commit = CommitListUpload.newBuilder();
     if (empties && state.catalog().level().allows(FeatureLevel.V15)) {
       commit.setEmptiedMs(nowMs);
+    }
+    if (keepsOrder()) {
+      // A list that was never filled has no date, which a restore gives as 1.
+      commit.setAskedMs(askedMs).setFills(editedMs > 1 && editedMs < nowMs);
     }
     if (editedMs >= nowMs) {
       return commit.setAtMs(nowMs);
@@ -241,6 +272,32 @@ final class ListUpload {
     } catch (ListRows.Replaced meanwhile) {
       return false;
     }
+  }
+
+  /** No rule acts on a table, so nothing asks what one has lost. */
+  private boolean writeLeftOut(ListHead head, PieceFile base, PieceFile leftOut)
+      throws IOException {
+    try {
+      return keepsOrder()
+          && state.catalog().table(list).isEmpty()
+          && leftOut.write(rows.leftOutBy(head, base.read()), Long.MAX_VALUE);
+    } catch (ListRows.Replaced meanwhile) {
+      return false;
+    }
+  }
+
+  private boolean keepsOrder() {
+    return state.catalog().level().allows(FeatureLevel.V16);
+  }
+
+  private boolean stage(NoteFile notes) throws IOException, InterruptedException {
+    for (List<ListEntry> some = notes.next(); !some.isEmpty(); some = notes.next()) {
+      if (state.lists().head(list).getUpload() != id) {
+        return false;
+      }
+      appender.add(List.of(ListCommands.annotate(list, id, some)));
+    }
+    return true;
   }
 
   /** Returns false as soon as another upload has taken this one's place. */

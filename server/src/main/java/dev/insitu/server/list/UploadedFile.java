@@ -1,10 +1,14 @@
 package dev.insitu.server.list;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import dev.insitu.ingest.ListFile;
 import dev.insitu.ingest.file.FileForm;
 import dev.insitu.ingest.file.Lines;
 import dev.insitu.ingest.file.TableFile;
+import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -22,8 +26,34 @@ interface UploadedFile {
   /** A list may have an entry twice, but a table is refused for it. */
   default void onRepeated(Change entry) throws IOException {}
 
-  static UploadedFile ofList(Path file) {
-    return sink -> ListFile.read(file, entry -> sink.accept(Change.of(entry, true)));
+  /** Which of two lines with the same entry counts. */
+  default Change choose(Change one, Change other) {
+    return one;
+  }
+
+  /** The values of a list's entry are its reason and its expiry, if it has either. */
+  record OfList(Path file) implements UploadedFile {
+    @Override
+    public void read(Sink sink) throws IOException {
+      ListFile.readNoted(
+          file,
+          (entry, note) ->
+              sink.accept(
+                  note == null
+                      ? Change.of(entry, true)
+                      : new Change(entry.getBytes(UTF_8), true, note.toByteArray())));
+    }
+
+    /** The one that lasts longer counts, as when the copies of two sites have been joined. */
+    @Override
+    public Change choose(Change one, Change other) {
+      return endOf(other) > endOf(one) ? other : one;
+    }
+
+    private static long endOf(Change entry) {
+      ListEntry note = Protos.parse(ListEntry.parser(), entry.values());
+      return note.hasExpiresMs() ? note.getExpiresMs() : Long.MAX_VALUE;
+    }
   }
 
   record OfTable(Path file, TableSchema table, FileForm form, Consumer<String> notes)

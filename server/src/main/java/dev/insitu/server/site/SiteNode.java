@@ -673,12 +673,8 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
           return names.stream()
               .map(
                   name ->
-                      new SiteApi.ListCopy(
-                          name,
-                          site.lists().versions(name),
-                          name.equals(list) && limit > 0
-                              ? site.lists().rows(list, after, limit)
-                              : List.of()))
+                      ListCopies.of(
+                          site.lists(), catalog, name, after, name.equals(list) ? limit : 0))
               .toList();
         });
   }
