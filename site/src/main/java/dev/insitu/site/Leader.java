@@ -15,12 +15,15 @@ import dev.insitu.site.filter.InvariantAudit;
 import dev.insitu.site.list.ListKeeper;
 import dev.insitu.site.log.Entry;
 import dev.insitu.site.log.EntryCodec;
+import dev.insitu.site.log.MoveParts;
 import dev.insitu.site.log.RollbackCheck;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.report.Feeds;
 import dev.insitu.site.report.Handover;
 import dev.insitu.site.report.Reporter;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +54,11 @@ final class Leader {
   private @Nullable ListKeeper listKeeper;
   private @Nullable CompletableFuture<?> inFlight;
   private byte @Nullable [] proposed;
+
+  // The entry of that move which is in flight, and those that follow it.
+  private byte @Nullable [] sent;
+  private Iterator<byte[]> unsent = Collections.emptyIterator();
+
   private @Nullable Consumer<String> breaches;
   private @Nullable InvariantAudit audit;
 
@@ -165,6 +173,13 @@ final class Leader {
     advance(state);
   }
 
+  /** Parts go one at a time, so that a large move leaves room in the log for other entries. */
+  void onPartApplied(byte[] bytes) {
+    if (inFlight != null && unsent.hasNext() && Arrays.equals(bytes, sent)) {
+      sendNext();
+    }
+  }
+
   void onApplied(ListUpdate update) {
     if (listKeeper != null) {
       listKeeper.onApplied(update);
@@ -272,7 +287,13 @@ final class Leader {
 
   private void propose(Entry.Move move) {
     proposed = EntryCodec.encode(move);
-    inFlight = log.apply(proposed);
+    unsent = MoveParts.entriesOf(proposed);
+    sendNext();
+  }
+
+  private void sendNext() {
+    sent = unsent.next();
+    inFlight = log.apply(sent);
   }
 
   private Reporter reporter(SiteState state) {

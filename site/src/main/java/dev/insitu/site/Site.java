@@ -26,6 +26,7 @@ import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
 import dev.insitu.site.log.Entry;
 import dev.insitu.site.log.EntryCodec;
+import dev.insitu.site.log.MoveParts;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.log.RollbackCheck;
 import dev.insitu.site.log.SavedBatch;
@@ -75,6 +76,7 @@ public final class Site {
   private final LoadEstimator loads = new LoadEstimator();
   private final SenderShifts senderShifts = new SenderShifts();
   private final DatesAhead datesAhead = new DatesAhead();
+  private final MoveParts parts = new MoveParts();
   private final TrimPoints trimPoints = new TrimPoints();
   private final RollbackCheck rollbacks = new RollbackCheck();
 
@@ -337,11 +339,27 @@ public final class Site {
       }
       return NO_RESULT;
     }
-    Entry.Move move = (Entry.Move) entry;
+    if (entry instanceof Entry.Part part) {
+      leader.onPartApplied(bytes);
+      parts
+          .add(index, part)
+          .ifPresent(
+              whole ->
+                  apply(
+                      whole.firstIndex(),
+                      (Entry.Move) EntryCodec.decode(whole.move()),
+                      whole.move()));
+    } else {
+      apply(index, (Entry.Move) entry, bytes);
+    }
+    return NO_RESULT;
+  }
+
+  private void apply(long index, Entry.Move move, byte[] bytes) {
     boolean inTurn;
     if (move instanceof Entry.Checkpoint start && (state == null || start.step() > state.step())) {
       if (!lists.beginAt(start.lists(), index, start.nextSeq() + start.seqOffset())) {
-        return NO_RESULT;
+        return;
       }
       forgetState();
       state =
@@ -364,7 +382,6 @@ public final class Site {
       trimPoints.note(index, move);
       leader.onApplied(state, move, bytes);
     }
-    return NO_RESULT;
   }
 
   private void apply(long index, ListUpdate update) {
@@ -454,6 +471,7 @@ public final class Site {
   /** Forgets everything, because the log will be replayed from a later place. */
   public void reset() {
     forgetState();
+    parts.clear();
     lists = lists.cleared();
     archived.clear();
   }

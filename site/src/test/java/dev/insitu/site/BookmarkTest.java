@@ -10,15 +10,22 @@ import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
+import dev.insitu.site.log.Entry;
+import dev.insitu.site.log.EntryCodec;
+import dev.insitu.site.log.MoveParts;
 import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.SavedEvent;
+import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class BookmarkTest {
   private static final List<Schema> STREAMS = Script.parse("CREATE STREAM s (n INT);").streams();
@@ -26,7 +33,8 @@ class BookmarkTest {
       new Topology(List.of(new Topology.Group("s0", List.of("a", "b"))), List.of(), 500);
 
   private final List<byte[]> log = new ArrayList<>();
-  private final Site leader = member("a");
+  private int partsLeft;
+  private Site leader = member("a");
   private int applied;
   private long nowMs = 1_000_000_000_000L;
 
@@ -82,12 +90,47 @@ class BookmarkTest {
     assertThat(leader.bookmarks()).isEqualTo(Map.of("p", 20L));
   }
 
+  /** Each checkpoint takes six parts. With no part allowed, the log is as 0.8.0 left it. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, Integer.MAX_VALUE})
+  void refusalsThatFitIntoNoEntryStopNoSiteAndOutliveItsLeaderAndItsLog(int partsUntilFailover) {
+    List<Long> refused = LongStream.range(0, 1_000).boxed().toList();
+    for (int topic = 0; topic < 24; topic++) {
+      save(leader, new Batch.Bookmark("t".repeat(230) + topic, 0, 1_000, refused), 0);
+    }
+    Map<String, Long> saved = leader.bookmarks();
+    partsLeft = partsUntilFailover;
+    pass(602);
+    assertThat(save(leader, new Batch.Bookmark("p", 0, 1), 1) instanceof Receipt.Saved)
+        .isEqualTo(partsLeft > 0);
+
+    partsLeft = Integer.MAX_VALUE;
+    leader = member("b");
+    for (int index = 0; index < log.size(); index++) {
+      leader.apply(index, log.get(index));
+    }
+    leader.onLeadership(true);
+    pass(5);
+    assertThat(save(leader, new Batch.Bookmark("q", 0, 1), 0)).isInstanceOf(Receipt.Saved.class);
+
+    pass(4 * 3600);
+    assertThat(EntryCodec.decode(log.get((int) leader.trimIndex()))).isInstanceOf(Entry.Part.class);
+    Site rebuilt = member("a");
+    for (int index = (int) leader.trimIndex(); index < log.size(); index++) {
+      rebuilt.apply(index, log.get(index));
+    }
+    assertThat(rebuilt.bookmarks().entrySet().containsAll(saved.entrySet())).isTrue();
+  }
+
   private Site member(String name) {
-    return new Site(
-        name,
-        TOPOLOGY,
-        Network.NOWHERE,
-        entry -> CompletableFuture.completedFuture(log.add(entry)));
+    return new Site(name, TOPOLOGY, Network.NOWHERE, this::append);
+  }
+
+  private CompletableFuture<?> append(byte[] entry) {
+    return entry.length > MoveParts.MOST_ENTRY_BYTES
+            || (EntryCodec.decode(entry) instanceof Entry.Part && partsLeft-- <= 0)
+        ? CompletableFuture.failedFuture(new IOException("not appended"))
+        : CompletableFuture.completedFuture(log.add(entry));
   }
 
   private void pass(int seconds) {

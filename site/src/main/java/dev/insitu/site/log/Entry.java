@@ -35,6 +35,14 @@ public sealed interface Entry {
   record OfList(ListUpdate update) implements Entry {}
 
   /**
+   * A piece of an encoded move that fits into no entry. See {@link MoveParts}.
+   *
+   * @param checksum that of the whole move, which tells its parts from another's
+   * @param from how many of its bytes come before these
+   */
+  record Part(long checksum, int from, boolean isLast, byte[] bytes) implements Entry {}
+
+  /**
    * A batch to save.
    *
    * @param sifting what its proposer found, if its rows have ids or some were skipped

@@ -56,6 +56,10 @@ public final class EntryCodec {
   /** Comes before a checkpoint. */
   private static final int LAST_BATCHES = 14;
 
+  // Since 0.9.0, at any level.
+
+  private static final int PART = 20;
+
   // The kinds of offer. The last is there since level 15.
   private static final int ANSWERED = 0;
   private static final int FRESH = 1;
@@ -96,6 +100,11 @@ public final class EntryCodec {
       writeDoubt(out, resume.doubt());
     } else if (entry instanceof Entry.OfList ofList) {
       writeEnvelope(out, SiteEntryBody.newBuilder().setListUpdate(ofList.update()));
+    } else if (entry instanceof Entry.Part part) {
+      begin(out, PART, part.checksum());
+      out.writeVarLong(part.from());
+      out.writeBoolean(part.isLast());
+      out.writeBytes(part.bytes());
     } else if (entry instanceof Entry.Seal seal) {
       begin(out, SEAL, seal.step());
     } else if (entry instanceof Entry.Checkpoint checkpoint) {
@@ -174,6 +183,7 @@ public final class EntryCodec {
       case ARCHIVE_SAMPLES -> read(in, anchors, in.readList(() -> readSample(in)), lastBatches);
       case LAST_BATCHES -> read(in, anchors, archived, Optional.of(readLastBatches(in)));
       case ENVELOPE -> readEnvelope(in);
+      case PART -> new Entry.Part(step, (int) in.readVarLong(), in.readBoolean(), in.readBytes());
       case SEAL -> new Entry.Seal(step);
       case CHECKPOINT ->
           new Entry.Checkpoint(
