@@ -79,6 +79,7 @@ One file for each key decision: the problem, the options with their numbers, and
 
 **Finding bugs**
 - [The reference, the traffic and the checker](reference-and-checker.md).
+- [Changing a lateness during cuts of hours, in the ordeal](standstills-in-the-ordeal.md).
 - [Making the simulator fast](simulator-speed.md), and [making it show a takeover that collapses](simulated-takeovers.md).
 - [The ordeal](the-ordeal.md) in the simulator, and [faults on real processes](faults-on-real-processes.md).
 - [Sites that were wrongly unheard](wrongly-unheard.md), and needless round trips in a recovery.
@@ -132,6 +133,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The copy to Kafka skipped records after the coordinators had run once without their volumes](kafka-copy-skips-records.md)
 
 **Missed, double or wrong answers**
+- [A site that had missed a raise of the lateness gave false alerts and silent misses](missed-raise-of-a-lateness.md)
+- [Gaps where nothing was lost, and ids that stayed, after a lower lateness](dating-under-a-changed-lateness.md)
+- [A lateness below a rule's `SETTLE`, and restores of a lateness](lateness-below-a-settle.md)
 - [Filters that print alike were taken for the same](filters-that-print-alike.md)
 - [A withdrawn allowance skipped every 512th key](withdrawal-skips-a-key.md)
 - [Two ways in which a catch-up hid a match](ceilings-after-a-catch-up.md), and an ordeal for one site.

@@ -248,7 +248,7 @@ public final class Frontiers {
 
   /** Call it before anything is taken in that the site has sent under this version. */
   void onCatalog(SiteStream stream, long version, long nowMs) {
-    lateness.onCatalog(stream.site, version, nowMs);
+    lateness.onCatalog(stream, version, nowMs);
     if (isOwner() && lateness.mayLackEvents(stream, nowMs)) {
       setHeard(stream, false, nowMs);
     }

@@ -20,18 +20,17 @@ import java.util.Map;
  */
 final class LatenessNotice {
   private static final class Notice {
-    final long changedMs;
+    /** The last change, or 0. */
+    long changedMs;
 
-    /** A version of the catalog that has the change. */
-    final long version;
+    /** A version of the catalog that has it. */
+    long version;
 
     /** The site has closed this beat after it had that version, and after its next report. */
-    long beat = Long.MAX_VALUE;
+    long beat = Long.MIN_VALUE;
 
-    Notice(long changedMs, long version) {
-      this.changedMs = changedMs;
-      this.version = version;
-    }
+    /** The site knew of all changes at this instant. */
+    long knownMs = Time.MIN_TIME;
   }
 
   private final Topology topology;
@@ -44,19 +43,26 @@ final class LatenessNotice {
   }
 
   /** The site has just sent something under this version of the catalog. */
-  void onCatalog(SiteId site, long version, long nowMs) {
+  void onCatalog(SiteStream stream, long version, long nowMs) {
     Message.Catalog latest = alertLog.catalog();
     long changedMs = Lateness.changedMs(latest.streams());
-    if (changedMs == 0) {
-      return;
+    Notice notice = notices.get(stream.site);
+    if (notice == null) {
+      // A new owner's first scan brings all that the site has said of its rules.
+      notice = new Notice();
+      notice.changedMs = version >= latest.version() ? changedMs : 0;
+      notices.put(stream.site, notice);
     }
-    Notice notice = notices.get(site);
-    if (notice == null || notice.changedMs != changedMs) {
-      notice = new Notice(changedMs, latest.version());
-      notices.put(site, notice);
+    if (notice.changedMs != changedMs) {
+      notice.changedMs = changedMs;
+      notice.version = latest.version();
+      notice.beat = Long.MAX_VALUE;
     }
     if (version >= notice.version) {
       notice.beat = Math.min(notice.beat, topology.beatOf(nowMs + Time.CLOCKS_DIFFER_MS));
+    }
+    if (stream.hasStarted() && stream.closedBeat >= notice.beat) {
+      notice.knownMs = topology.timeOf(stream.closedBeat);
     }
   }
 
@@ -66,8 +72,9 @@ final class LatenessNotice {
     if (notice == null || stream.closedBeat >= notice.beat) {
       return false;
     }
-    long settledMs = topology.timeOf(alertLog.settledBeat(stream.site.name()));
-    return notice.changedMs + LatenessChange.NOTICE_MS > settledMs
-        && nowMs - settledMs > Time.LATEST_MS;
+    long knownMs =
+        Math.max(notice.knownMs, topology.timeOf(alertLog.settledBeat(stream.site.name())));
+    return notice.changedMs + LatenessChange.NOTICE_MS > knownMs
+        && nowMs - knownMs > Time.LATEST_MS;
   }
 }

@@ -708,7 +708,8 @@ public final class SiteState {
         store.oldestSavedIn(
             topology.timeOf(fromBeat),
             topology.timeOf(untilBeat),
-            (stream, timeMs) -> lane.eventAsUsualMs(timeMs));
+            (stream, timeMs) ->
+                lane.stream().reads(stream) ? lane.eventAsUsualMs(timeMs) : Time.MAX_TIME);
     long owedFromMs =
         Math.max(lane.eventAsUsualMs(rule.rule.fromMs()), rule.openedMs() - Time.LATEST_MS);
     return oldestMs < lane.eventAsUsualMs(rule.rule.untilMs())

@@ -140,6 +140,24 @@ class ChangedLatenessTest {
     assertThat(stage.gaps()).isEmpty();
   }
 
+  @Test
+  void norDoesOneThatIsSavedWhileAUsualRuleLags() {
+    stage =
+        new Stage(
+            usual()
+                + "CREATE STREAM late (phone TEXT, what TEXT) LATE UP TO 6 HOURS;"
+                + "CREATE RULE other ON late PARTITION BY phone WITHIN 1 MINUTE HAVING COUNT(*) > 5;");
+    skip(30 * MINUTE);
+    stage.pauseRule("s1", 0, 2_000);
+
+    save(stage.world.script.streams().get(1), "s1", "+0", nowMs() - 3 * HOUR, "call");
+    save("s1", "+0", nowMs(), "call");
+    stage.pauseRule("s1", 0, 2_000);
+    stage.pass(3 * MINUTE);
+
+    assertThat(stage.gaps()).isEmpty();
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4})
   void noChangesAndCutsGiveAWrongAnswer(long seed) {
