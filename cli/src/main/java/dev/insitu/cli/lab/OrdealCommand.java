@@ -35,8 +35,9 @@ public final class OrdealCommand implements Callable<Integer> {
               + " those from 980000000000 on have takeovers that come faster than loads end,"
               + " those from 990000000000 on have failing appends and slow background work,"
               + " those from 2000000000000 on mix those features with removed sites, lost events and restored logs,"
-              + " those from 3000000000000 on also deliver records twice, and those from"
-              + " 4000000000000 on last for hours, with streams of different lateness."
+              + " those from 3000000000000 on also deliver records twice, those from"
+              + " 4000000000000 on last for hours, with streams of different lateness,"
+              + " and those from 5000000000000 on change that during long cuts."
               + " Add 10000000000000 to any of these for handovers and faults of the standby, or 20000000000000 for no standby,"
               + " and then 100000000000000 for slow sites, 1000000000000000 for rules that act, and from 900000000000 on 2000000000000000 for tables."
               + " Last, add 10000000000000000 for the small allowances of 400 sites, and 100000000000000000 for changes of filters and small edits of rules.")

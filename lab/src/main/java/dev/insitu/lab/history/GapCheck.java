@@ -26,6 +26,7 @@ final class GapCheck {
 
   void check(Command.Gap gap, long seenMs, List<Violation> violations) {
     if (!hasCause(gap, seenMs)
+        && !followsAMissedRaise(gap)
         && !tellsOfARestore(gap)
         && history.losses.stream().noneMatch(it -> it.isToldBy(gap) && isNoWiderThan(it, gap))) {
       violations.add(
@@ -83,6 +84,14 @@ final class GapCheck {
       return Lags.explainRuleGap(history, gap);
     }
     return wasKeptWaiting(gap, seenMs);
+  }
+
+  private boolean followsAMissedRaise(Command.Gap gap) {
+    return history.terms.stream()
+        .map(Term::rule)
+        .filter(rule -> rule.name().equals(gap.rule()) && !gap.site().equals(Command.Gap.ALL_SITES))
+        .anyMatch(
+            rule -> history.lateness.wasRaiseMissed(rule, gap.site(), gap.fromMs(), gap.untilMs()));
   }
 
   private boolean wasKeptWaiting(Command.Gap gap, long seenMs) {

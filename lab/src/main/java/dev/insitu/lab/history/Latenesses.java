@@ -8,6 +8,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -44,6 +45,28 @@ public final class Latenesses {
       }
     }
     return raisesMs;
+  }
+
+  /**
+   * Whether a raise may have reached the site so late that it lacks events of the rule's windows in
+   * this span. It has dropped nothing that was under an hour old.
+   */
+  boolean wasRaiseMissed(Rule rule, String site, long fromMs, long untilMs) {
+    for (String stream : namesOf(rule)) {
+      List<Change> changes = changesOf(stream);
+      for (int i = 1; i < changes.size(); i++) {
+        long atMs = changes.get(i).atMs();
+        long droppedMs = knownMs(atMs, site::equals) - Time.LATEST_MS;
+        long spareMs = Time.KEPT_MS + rule.reachMs() + rule.settleMs();
+        if (changes.get(i).lateMs() > changes.get(i - 1).lateMs()
+            && droppedMs > atMs
+            && fromMs >= atMs - spareMs
+            && untilMs <= droppedMs + rule.reachMs()) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** For so long after its end, the rule's window is surely still evaluated. */
@@ -112,7 +135,7 @@ public final class Latenesses {
   long sureMs(String stream, long timeMs) {
     long lateMs = Long.MAX_VALUE;
     for (Change change : changesOf(stream)) {
-      if (timeMs >= knownEverywhereMs(change.atMs())) {
+      if (timeMs >= knownMs(change.atMs(), site -> true)) {
         lateMs = change.lateMs();
       } else if (timeMs >= change.atMs() || lateMs == Long.MAX_VALUE) {
         lateMs = Math.min(lateMs, change.lateMs());
@@ -121,16 +144,20 @@ public final class Latenesses {
     return lateMs;
   }
 
-  private long knownEverywhereMs(long fromMs) {
+  /** By when these sites have surely heard of a change. */
+  private long knownMs(long fromMs, Predicate<String> sites) {
     long calmMs =
         faults.stream()
-            .filter(it -> it.delaysItsSite() || it.kind() == Fault.Kind.COORDINATORS_DOWN)
+            .filter(
+                it ->
+                    (it.delaysItsSite() && sites.test(it.site()))
+                        || it.kind() == Fault.Kind.COORDINATORS_DOWN)
             .filter(it -> it.fromMs() <= fromMs + NOTICE_MS)
             .mapToLong(Fault::untilMs)
             .reduce(fromMs, Math::max);
     return calmMs == fromMs || calmMs >= Time.MAX_TIME
         ? calmMs + NOTICE_MS
-        : knownEverywhereMs(calmMs);
+        : knownMs(calmMs, sites);
   }
 
   private List<Change> changesOf(String stream) {

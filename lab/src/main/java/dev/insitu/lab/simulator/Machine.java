@@ -38,6 +38,9 @@ public abstract sealed class Machine implements Network permits SiteMachine, Coo
   private boolean up;
   private boolean paused;
 
+  /** As paused, but with all other machines, and whatever faults begin and end meanwhile. */
+  private boolean still;
+
   Machine(String name, String location, World world, Topology topology, ModelLog log) {
     this.name = name;
     this.location = location;
@@ -73,7 +76,7 @@ public abstract sealed class Machine implements Network permits SiteMachine, Coo
   }
 
   public boolean isRunning() {
-    return up && !paused;
+    return up && !paused && !still;
   }
 
   public ClusterClock clock() {
@@ -153,14 +156,23 @@ public abstract sealed class Machine implements Network permits SiteMachine, Coo
 
   public void resume() {
     paused = false;
-    while (!paused && !deferred.isEmpty()) {
+    runDeferred();
+  }
+
+  /** See {@link Standstills}. */
+  void setStill(boolean now) {
+    still = now;
+  }
+
+  void runDeferred() {
+    while (!paused && !still && !deferred.isEmpty()) {
       deferred.remove().run();
     }
   }
 
   /** Runs a task in this process: later if it is paused, and never if it is dead. */
   void run(Runnable task) {
-    if (paused) {
+    if (paused || (still && up)) {
       deferred.add(task);
     } else if (up) {
       task.run();

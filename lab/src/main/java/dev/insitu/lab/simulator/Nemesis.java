@@ -10,6 +10,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
+import java.util.function.LongUnaryOperator;
 import java.util.function.Predicate;
 
 /**
@@ -39,6 +40,7 @@ final class Nemesis {
   private long settledMs;
   private boolean breaksLinks;
   private boolean repeatsTakeovers;
+  private LongUnaryOperator atWork = atMs -> atMs;
 
   /**
    * All faults are over by {@code untilMs} of simulated time. The clock is the history's. Faults
@@ -73,6 +75,11 @@ final class Nemesis {
   /** Gives the coordinators one long outage, and from then on one takeover after another. */
   void repeatTakeovers() {
     repeatsTakeovers = true;
+  }
+
+  /** Lets no fault begin while all machines stand still. */
+  void avoid(Standstills standstills) {
+    atWork = standstills::atWork;
   }
 
   /** Gives a site or the coordinators this fault in place of a random one, once they are well. */
@@ -131,7 +138,8 @@ final class Nemesis {
   }
 
   private void repeat(String group, long calmMs, LongConsumer harm) {
-    long startsInMs = RECOVERY_MS + random.nextLong(calmMs);
+    long nowMs = world.timeline.nowMs();
+    long startsInMs = atWork.applyAsLong(nowMs + RECOVERY_MS + random.nextLong(calmMs)) - nowMs;
     long spanMs =
         switch (random.nextInt(6)) {
           case 0 -> random.nextLong(100, 1_500);
@@ -141,12 +149,11 @@ final class Nemesis {
     spanMs = Math.min(spanMs, untilMs - world.timeline.nowMs() - startsInMs);
     long lastsMs = spanMs;
     Runnable again = () -> repeat(group, calmMs, harm);
-    long nowMs = world.timeline.nowMs();
     for (Planned next : planned) {
       if (next.group().equals(group) && next.atMs() <= nowMs + startsInMs + lastsMs) {
         planned.remove(next);
         world.timeline.after(
-            Math.max(RECOVERY_MS, next.atMs() - nowMs),
+            atWork.applyAsLong(Math.max(nowMs + RECOVERY_MS, next.atMs())) - nowMs,
             () -> strike(next.lastsMs(), next.harm(), again));
         return;
       }

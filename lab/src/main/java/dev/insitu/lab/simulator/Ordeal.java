@@ -129,6 +129,12 @@ public final class Ordeal {
    */
   public static final long FIRST_LATE_SEED = 4_000_000_000_000L;
 
+  /**
+   * From this seed on, the latenesses change in each run, while sites are cut off for hours. Most
+   * of that time passes in {@link Standstills}.
+   */
+  public static final long FIRST_CHANGED_LATENESS_SEED = 5_000_000_000_000L;
+
   /** The calm at the end, in which all must recover. */
   private static final long CALM_MS = 75_000;
 
@@ -150,6 +156,7 @@ public final class Ordeal {
   private final boolean isMixed;
   private final @Nullable SplittableRandom forStandby;
   private final @Nullable SplittableRandom forSlowdowns;
+  private final @Nullable LateStreams changedDuringCuts;
   private final long spanMs;
   private final Workload workload;
   private final ExtremeKeys extremeKeys;
@@ -203,10 +210,13 @@ public final class Ordeal {
     this.hasDiary = diary != null;
     this.random = new SplittableRandom(seed);
     this.diary = diary == null ? line -> {} : line -> diary.accept(nowMs() + " " + line);
+    boolean hasLongCuts = seed >= FIRST_CHANGED_LATENESS_SEED;
     LateStreams late =
         seed >= FIRST_LATE_SEED
-            ? new LateStreams(new SplittableRandom(61 * seed + 43), seed % 3 == 0)
+            ? new LateStreams(
+                new SplittableRandom(61 * seed + 43), hasLongCuts || seed % 3 == 0, hasLongCuts)
             : null;
+    this.changedDuringCuts = hasLongCuts ? late : null;
     this.spanMs =
         late != null
             ? late.spanMs
@@ -379,6 +389,9 @@ public final class Ordeal {
     }
     if (forSlowdowns != null) {
       new Slowdowns(world, forSlowdowns, nemesis).plan(spanMs);
+    }
+    if (changedDuringCuts != null) {
+      changedDuringCuts.planChangesDuringCuts(world, nemesis, diary);
     }
     nemesis.start();
     if (losesProposals) {
