@@ -17,7 +17,7 @@ A member with a full heap warns, refuses all batches, starts no rule, and offers
 
 ## What the count had missed
 
-`CountedHeapTest` grows keys, pushes, rules, batches, receipts and ids tenfold, and holds each count against the measured heap.
+`CountedHeapTest` grows keys, pushes, rules, batches and ids tenfold, and holds each count against the measured heap.
 
 | what grows | counted before | measured |
 | --- | --- | --- |
@@ -34,8 +34,8 @@ With that, all cases are within a quarter, but for long keys. A report and a his
 ## Heads of batches
 
 A member could not replay millions of tiny batches if its heap was far smaller than that of the member which took them, since [each head stayed in the heap](memory-of-a-site.md#a-heap-that-is-smaller-than-the-log).
-Beyond a quarter of the heap, the oldest now move to the scratch pages (`BatchShelf`). Each keeps 28 bytes outside the heap, and its idempotency key goes into the same kind of index as the ids of records.
+Beyond a quarter of the heap, the oldest now move to the scratch pages (`BatchShelf`). Each keeps 32 bytes outside the heap, and its idempotency key goes into the same kind of index as the ids of records.
 Moving all heads would have been simpler, but every read of an event would then pay. A member within its budget pays one comparison. Moved heads still count toward refusals, so no site takes more than before.
 
 `BatchShelfTest` holds such a store against one with room. The case in `SiteMemoryTest` is no longer expected to fail.
-The receipts of batches that skipped rows still take 192 bytes of heap each. They are counted, and a member with a far smaller heap than its peers can't replay millions of those.
+The receipts of batches that left out rows took 192 bytes of heap each. Only a retry reads one, so all of those now lie on the pages in the same way (`KeptReceiptsTest`).

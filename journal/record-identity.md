@@ -77,5 +77,5 @@ The first version of the ordeal's senders read saved events back from the member
 
 ## What is left
 
-- A batch is sifted in one task. Repeats in random order take several reads each, so a batch of 50,000 holds up the member's thread for up to a second, and for longer if the operating system has not cached the scratch files.
+- A batch was sifted in one task, which could take a second. It now [goes in steps](sifting-in-steps.md).
 - Admission charges a source for its repeats as for new rows.

@@ -198,20 +198,6 @@ class SiteMemoryTest {
     assertThat(heapForBatchesOf(1, budgetBytes)).isLessThan(budgetBytes);
   }
 
-  @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void soDoTheReceiptsOfBatchesThatLeftOutRows() {
-    WideSite site = new WideSite("CREATE STREAM s (k INT) UNIQUE (k);");
-    site.harness.site.limitIndexes(512 << 10);
-    Batch repeat = site.batch(0, List.of(event(1, new Value.Int(1))));
-    for (int key = 0; key < 20_000; key++) {
-      Batch keyed = new Batch(repeat.stream(), new Batch.Identity(key, 0, 0), 0, repeat.events());
-      site.harness.append(
-          site.harness.site.entryFor(List.of(BatchCodec.encode(keyed)), site.harness.nowMs));
-    }
-    KnownBug.breaks(() -> assertThat(site.bytesBesidePages()).isLessThan(2 << 20));
-  }
-
   /** Applies 20,000 events that no rule reads, in batches of this size. */
   private static long heapForBatchesOf(int events, long budgetBytes) {
     WideSite site = new WideSite(TWO_STREAMS);

@@ -132,6 +132,11 @@ public final class SavedIds {
         + oldByStream.values().stream().mapToLong(OldIds::size).sum();
   }
 
+  /** What it counts toward the budget for things that lie outside the heap. */
+  public long shelvedBytes() {
+ return receipts.shelvedBytes();
+ }
+
   public long heldBytes() {
     return pages.heldBytes()
         + receipts.heldBytes()

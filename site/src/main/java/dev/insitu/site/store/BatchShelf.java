@@ -21,16 +21,12 @@ import org.jspecify.annotations.Nullable;
 final class BatchShelf {
   // A slot's fields.
   private static final int FIRST_SEQ = 0;
-  private static final int AGED_FROM_MS = Long.BYTES;
-  private static final int POSITION = 2 * Long.BYTES;
-  private static final int LENGTH = 3 * Long.BYTES;
-  private static final int SLOT_BYTES = LENGTH + Integer.BYTES;
-
-  private static final int SLOTS_A_CHUNK = 1 << 14;
-  private static final IdLimits KEY_LIMITS = new IdLimits(1 << 14, IdLimits.USUAL.hashBits());
+  private static final int AGED_FROM_MS = 1;
+  private static final int POSITION = 2;
+  private static final int LENGTH = 3;
 
   private final PagedLog tape;
-  private final List<ByteBuffer> chunks = new ArrayList<>();
+  private final SlotQueue slots;
 
   // The streams' versions, and for each the most that one of its events has beyond its columns.
   private final List<StreamVersions.Version> versions = new ArrayList<>();
@@ -38,24 +34,21 @@ final class BatchShelf {
 
   private IdIndex keys;
 
-  /** The slots before it in the first chunk are no longer used. */
-  private int firstSlot;
-
-  private int size;
   private long shelvedBytes;
   private @Nullable StoredBatch lastRead;
 
   BatchShelf(PagedLog tape) {
     this.tape = tape;
-    keys = new IdIndex(tape, KEY_LIMITS);
+    slots = new SlotQueue(tape, LENGTH + 1);
+    keys = new IdIndex(tape, IdLimits.OF_KEYS);
   }
 
   int size() {
-    return size;
+    return slots.size();
   }
 
   long heldBytes() {
-    return size == 0 ? 0 : keys.heldBytes();
+    return size() == 0 ? 0 : keys.heldBytes();
   }
 
   /** What its batches would take in the heap. */
@@ -79,19 +72,11 @@ final class BatchShelf {
     int version = versions.indexOf(batch.version());
     mostRestBytes.set(version, Math.max(mostRestBytes.get(version), batch.mostRestBytes()));
     byte[] bytes = encode(batch, version);
-    if (firstSlot + size == chunks.size() * SLOTS_A_CHUNK) {
-      chunks.add(tape.allocate(SLOTS_A_CHUNK * SLOT_BYTES));
-    }
-    chunkOf(size)
-        .putLong(placeOf(size) + FIRST_SEQ, batch.firstSeq())
-        .putLong(placeOf(size) + AGED_FROM_MS, agedFromMs)
-        .putLong(placeOf(size) + POSITION, tape.append(bytes))
-        .putInt(placeOf(size) + LENGTH, bytes.length);
-    size++;
+    slots.add(batch.firstSeq(), agedFromMs, tape.append(bytes), bytes.length);
     shelvedBytes += batch.heldBytes();
     Batch.Identity identity = batch.header().identity();
     if (identity != null) {
-      keys.add(hashOf(new IdempotencyKey(identity)), batch.firstSeq());
+      keys.add(new IdempotencyKey(identity).hash(), batch.firstSeq());
     }
   }
 
@@ -113,8 +98,8 @@ final class BatchShelf {
 
   StoredBatch get(int index) {
     if (lastRead == null || lastRead.firstSeq() != firstSeq(index)) {
-      int length = chunkOf(index).getInt(placeOf(index) + LENGTH);
-      ByteReader in = new ByteReader(tape.read(field(index, POSITION), length));
+      int length = (int) slots.get(index, LENGTH);
+      ByteReader in = new ByteReader(tape.read(slots.get(index, POSITION), length));
       lastRead =
           new StoredBatch(
               firstSeq(index),
@@ -134,23 +119,21 @@ final class BatchShelf {
   }
 
   long firstSeq(int index) {
-    return field(index, FIRST_SEQ);
+    return slots.get(index, FIRST_SEQ);
   }
 
   long agedFromMs(int index) {
-    return field(index, AGED_FROM_MS);
+    return slots.get(index, AGED_FROM_MS);
   }
 
   void changeAges(LongUnaryOperator change) {
-    for (int i = 0; i < size; i++) {
-      chunkOf(i).putLong(placeOf(i) + AGED_FROM_MS, change.applyAsLong(agedFromMs(i)));
-    }
+    slots.changeAll(AGED_FROM_MS, change);
   }
 
   /** As {@link BatchList#indexOf}. */
   int indexOf(long seq) {
     int low = 0;
-    for (int left = size; left > 1; left -= left / 2) {
+    for (int left = size(); left > 1; left -= left / 2) {
       low += firstSeq(low + left / 2) <= seq ? left / 2 : 0;
     }
     return low;
@@ -159,7 +142,7 @@ final class BatchShelf {
   @Nullable StoredBatch withKey(IdempotencyKey key) {
     boolean isFound =
         keys.anyMatch(
-            hashOf(key),
+            key.hash(),
             firstSeq(0),
             seq -> {
               Batch.Identity identity = get(indexOf(seq)).header().identity();
@@ -175,32 +158,13 @@ final class BatchShelf {
     for (int i = 0; i < count; i++) {
       shelvedBytes -= get(i).heldBytes();
     }
-    size -= count;
-    firstSlot += count;
-    chunks.subList(0, firstSlot / SLOTS_A_CHUNK).clear();
-    firstSlot %= SLOTS_A_CHUNK;
-    if (size > 0) {
+    slots.removeFirst(count);
+    if (size() > 0) {
       keys.forgetBefore(firstSeq(0));
     } else {
-      keys = new IdIndex(tape, KEY_LIMITS);
+      keys = new IdIndex(tape, IdLimits.OF_KEYS);
       versions.clear();
       mostRestBytes.clear();
     }
-  }
-
-  private static long hashOf(IdempotencyKey key) {
-    return KeyedHash.of(key.high() ^ key.low());
-  }
-
-  private long field(int index, int offset) {
-    return chunkOf(index).getLong(placeOf(index) + offset);
-  }
-
-  private ByteBuffer chunkOf(int index) {
-    return chunks.get((firstSlot + index) / SLOTS_A_CHUNK);
-  }
-
-  private int placeOf(int index) {
-    return (firstSlot + index) % SLOTS_A_CHUNK * SLOT_BYTES;
   }
 }

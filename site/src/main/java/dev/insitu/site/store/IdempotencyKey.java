@@ -9,8 +9,12 @@ public record IdempotencyKey(long high, long low) {
     this(identity.keyHigh(), identity.keyLow());
   }
 
+  public long hash() {
+ return KeyedHash.of(high ^ low);
+ }
+
   @Override
   public int hashCode() {
-    return (int) KeyedHash.of(high ^ low);
+    return (int) hash();
   }
 }
