@@ -14,14 +14,12 @@ import dev.insitu.site.SiteTest.Harness;
 import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.BatchCodec;
-import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Input that is within all limits must not take more of the heap than the site counts. */
 class SiteMemoryTest {

@@ -329,21 +329,33 @@ public final class Rulebook {
 
   /**
    * A list has got its first version, which earlier events are tested against too. So the lanes
-   * that test it begin anew.
+   * that test it begin anew, unless it is as empty as the list was before.
    */
-  public void noteFilled(String list) {
-    addFilled(List.of(list));
+  public void noteFilled(String list, boolean isEmpty) {
+    CatalogExtras.Builder more = CatalogExtras.newBuilder().addFilledLists(list);
+    boolean goesOn = isEmpty && level().allows(FeatureLevel.V16);
+    addFilled((goesOn ? more.addBeganEmpty(list) : more).build(), !goesOn);
     publish(catalog.changedMs());
   }
 
-  private void addFilled(List<String> lists) {
+  /** A site's archives go by how a list began, so lanes can't go on if that is news either. */
+  private void addFilled(CatalogExtras more, boolean reopens) {
     SortedSet<String> filled = new TreeSet<>(extras.getFilledListsList());
-    for (String list : lists) {
-      if (filled.add(list)) {
+    SortedSet<String> beganEmpty = new TreeSet<>(extras.getBeganEmptyList());
+    for (String list : more.getFilledListsList()) {
+      boolean isNews =
+          more.getBeganEmptyList().contains(list) ? beganEmpty.add(list) : beganEmpty.remove(list);
+      if ((filled.add(list) || isNews) && reopens) {
         lanes.reopenIf(lane -> rules.listsOf(lane).contains(list));
       }
     }
-    extras = extras.toBuilder().clearFilledLists().addAllFilledLists(filled).build();
+    extras =
+        extras.toBuilder()
+            .clearFilledLists()
+            .addAllFilledLists(filled)
+            .clearBeganEmpty()
+            .addAllBeganEmpty(beganEmpty)
+            .build();
   }
 
   /** Has the catalog tell when sites were removed, unless it knows of earlier instants. */
@@ -432,7 +444,7 @@ public final class Rulebook {
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }
-    addFilled(lost.extras().getFilledListsList());
+    addFilled(lost.extras(), true);
     addRemovals(lost.extras().getRemovalsList());
     // The result is only just newer than its parts. Dated now, an old catalog that was taken back
     // would later overrule the changes that it never knew of.

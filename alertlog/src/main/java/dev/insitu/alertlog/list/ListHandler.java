@@ -362,7 +362,7 @@ public final class ListHandler implements StateHandler {
     heads.put(batch, list, head.setVersion(version).build());
     batch.put(STATE, rows(list).versionKey(version.getNumber()), version.toByteArray());
     if (!isFilled(list)) {
-      rules.change(batch, book -> book.noteFilled(list));
+      rules.change(batch, book -> book.noteFilled(list, head.hasFirst() && head.getSize() == 0));
     }
     changed = true;
   }

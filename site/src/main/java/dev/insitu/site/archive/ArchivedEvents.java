@@ -66,6 +66,14 @@ public final class ArchivedEvents implements LaneEvents {
     return archive;
   }
 
+  /** A list that has got an empty first version brings in no more candidates. */
+  public void adopt(Lane lane, Message.Catalog catalog) {
+    List<String> filled = ArchivedRows.filledOf(lane, catalog);
+    if (!filled.equals(archive.rows().filled)) {
+      archive.setRows(new ArchivedRows(owner.site, archive.rows().selection, filled));
+    }
+  }
+
   @Override
   public void update(Lane later) {
     stream = later.stream();

@@ -1,8 +1,10 @@
 package dev.insitu.site.archive;
 
+import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
+import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
 import dev.insitu.rules.ListTest;
@@ -55,6 +57,10 @@ final class ArchivedRows {
             .anyMatch(it -> !columns.get(it) && !stream.columns().get(it).isHidden());
     this.positions = byName(columns);
     this.lookedUp = byName(selection.onlyLookedUp());
+  }
+
+  static List<String> filledOf(Lane lane, Message.Catalog catalog) {
+    return lane.lists().stream().filter(catalog.extras().getFilledListsList()::contains).toList();
   }
 
   private int[] byName(BitSet some) {

@@ -79,10 +79,14 @@ public final class Archives {
    * is found again by a lane that has got a new id.
    */
   Archive of(Lane lane, Message.Catalog catalog, long nowMs) {
-    List<String> filled =
-        lane.lists().stream().filter(catalog.extras().getFilledListsList()::contains).toList();
+    List<String> filled = ArchivedRows.filledOf(lane, catalog);
     ArchivedRows rows = new ArchivedRows(site, Objects.requireNonNull(lane.selection()), filled);
-    long id = rows.digest(filled);
+    // An empty first version changes no event's answer, so the archive goes on under its name.
+    List<String> naming =
+        filled.stream()
+            .filter(list -> !catalog.extras().getBeganEmptyList().contains(list))
+            .toList();
+    long id = rows.digest(naming);
     Archive archive = archives.get(id);
     if (archive == null) {
       archive = new Archive(this, id);
@@ -92,7 +96,7 @@ public final class Archives {
         // A longer lane may share the archive, and this one may have been longer.
         if (catalog.level().allows(FeatureLevel.V13)
             || lane.withinMs() > Time.LONGEST_WHOLE_WINDOW_MS) {
-          beginReselection(archive, rows, catalog.level(), nowMs);
+          beginReselection(archive, rows, naming, catalog.level(), nowMs);
         }
       }
       archive.setRows(rows);
@@ -107,13 +111,13 @@ public final class Archives {
    * fewest first.
    */
   private void beginReselection(
-      Archive archive, ArchivedRows rows, FeatureLevel level, long nowMs) {
-    List<List<String>> earlier = List.of(rows.filled);
+      Archive archive, ArchivedRows rows, List<String> naming, FeatureLevel level, long nowMs) {
+    List<List<String>> earlier = List.of(naming);
     do {
       earlier = earlier.stream().flatMap(Archives::withOneLess).distinct().toList();
       for (List<String> before : earlier) {
         Archive source = archives.get(rows.digest(before));
-        List<String> since = rows.filled.stream().filter(it -> !before.contains(it)).toList();
+        List<String> since = naming.stream().filter(it -> !before.contains(it)).toList();
         if (source != null
             && source.firstSeq() < recent.firstSeq()
             && source.agreedSeq() >= recent.firstSeq()

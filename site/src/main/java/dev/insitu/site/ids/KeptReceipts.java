@@ -1,8 +1,5 @@
 package dev.insitu.site.ids;
 
-import java.util.ArrayList;
-import java.util.List;
-import dev.insitu.site.store.SlotQueue;
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.site.log.Batch;
@@ -11,15 +8,15 @@ import dev.insitu.site.log.Receipt;
 import dev.insitu.site.store.IdempotencyKey;
 import dev.insitu.site.store.LastBatches;
 import dev.insitu.site.store.PagedLog;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import dev.insitu.site.store.SlotQueue;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
  * The answers to batches that had an idempotency key and skipped rows. The saved events could not
- * give those again, and such a batch may have saved none. They lie on the pages, and the heap
- * has two bytes for each key.
+ * give those again, and such a batch may have saved none. They lie on the pages, and the heap has
+ * two bytes for each key.
  */
 final class KeptReceipts {
   // A slot's fields. The epoch is that of the checkpoint before it.

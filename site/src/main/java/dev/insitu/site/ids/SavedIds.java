@@ -134,8 +134,8 @@ public final class SavedIds {
 
   /** What it counts toward the budget for things that lie outside the heap. */
   public long shelvedBytes() {
- return receipts.shelvedBytes();
- }
+    return receipts.shelvedBytes();
+  }
 
   public long heldBytes() {
     return pages.heldBytes()

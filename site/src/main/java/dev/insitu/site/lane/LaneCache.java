@@ -141,6 +141,9 @@ public final class LaneCache {
   public void update(Lane later) {
     lane = later;
     store.update(later);
+    if (store instanceof ArchivedEvents events) {
+      events.adopt(later, site.catalog());
+    }
     rules.keySet().removeIf(id -> later.member(id) == null);
 
     for (LaneRule rule : later.members()) {

@@ -280,6 +280,18 @@ final class HeldList {
     }
   }
 
+  /**
+   * Call it after the first version has come, if earlier events have been tested as if that were
+   * empty. It is not if the coordinators no longer had the one that was.
+   */
+  void keepEmptyBefore(long nextSeq, long nextPublicSeq) {
+    Use first = latest();
+    if (first.contents().mostEntries() > 0) {
+      uses.set(0, NEVER_FILLED);
+      uses.add(new Use(first.version(), first.contents(), nextSeq, nextPublicSeq));
+    }
+  }
+
   /** Drops the versions that only earlier events were saved under. */
   void expireBefore(long seq) {
     int expired = 0;

@@ -80,6 +80,10 @@ public final class SiteLists {
   private final RecentRows recent = new RecentRows(1 << 17);
   private final List<Early> early = new ArrayList<>();
   private Set<String> filled = Set.of();
+
+  /** The filled lists whose first version is on its way, and is known to be empty. */
+  private final Set<String> knownEmpty = new TreeSet<>();
+
   private boolean begun;
   private long firstIndex = Long.MAX_VALUE;
   private long lastIndex;
@@ -101,7 +105,14 @@ public final class SiteLists {
    * agree.
    */
   public void setFilled(List<String> names) {
+    setFilled(names, List.of());
+  }
+
+  /** The same, if some have just got an empty first version, which no lane need wait for. */
+  public void setFilled(List<String> names, List<String> beganEmpty) {
     filled = Set.copyOf(names);
+    knownEmpty.addAll(beganEmpty);
+    knownEmpty.removeIf(name -> !filled.contains(name) || isHeld(name));
   }
 
   /**
@@ -109,7 +120,8 @@ public final class SiteLists {
    * way.
    */
   public boolean canTest(Set<String> names) {
-    return names.stream().allMatch(name -> !filled.contains(name) || isHeld(name));
+    return names.stream()
+        .allMatch(name -> !filled.contains(name) || isHeld(name) || knownEmpty.contains(name));
   }
 
   /** The filled lists of which it has no version, in order. */
@@ -310,6 +322,9 @@ public final class SiteLists {
       return;
     }
     list(update.getList()).apply(index, update, nextSeq, nextPublicSeq);
+    if (isHeld(update.getList()) && knownEmpty.remove(update.getList())) {
+      list(update.getList()).keepEmptyBefore(nextSeq, nextPublicSeq);
+    }
     show(list(update.getList()));
     ListPiece piece = update.hasCopy() ? update.getCopy() : update.getPiece();
     if ((update.hasCopy() || update.hasPiece()) && (piece.getNumber() == 0 || piece.getLast())) {
@@ -334,7 +349,7 @@ public final class SiteLists {
 
   /** For the next checkpoint. It is the default if the site has nothing to do with lists. */
   public ListAnchors anchors() {
-    ListAnchors.Builder anchors = ListAnchors.newBuilder();
+    ListAnchors.Builder anchors = ListAnchors.newBuilder().addAllKnownEmpty(knownEmpty);
     for (HeldList list : lists.values()) {
       HeldList.Anchor anchor = list.anchor();
       if (anchor != null) {
@@ -389,6 +404,8 @@ public final class SiteLists {
     }
     early.clear();
     begun = true;
+    knownEmpty.clear();
+    knownEmpty.addAll(anchors.getKnownEmptyList());
     lists
         .values()
         .forEach(

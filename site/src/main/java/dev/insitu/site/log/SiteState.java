@@ -725,12 +725,19 @@ public final class SiteState {
     lanes().stream()
         .filter(cache -> !compiled.containsKey(cache.lane().id()))
         .forEach(this::closeLane);
+    // A new site has tested nothing yet, and had better wait for what the lists hold now.
+    lists.setFilled(
+        later.extras().getFilledListsList(),
+        later.extras().getBeganEmptyList().stream()
+            .filter(
+                list ->
+                    catalog.version() > 0 && !catalog.extras().getFilledListsList().contains(list))
+            .toList());
     catalog = later;
     store.adopt(later.streams());
     ids.adopt(later);
     bequests.forgetHeirs();
     dating = new UsualDating(compiled.values(), later.streams());
-    lists.setFilled(later.extras().getFilledListsList());
     awaitingLists.clear();
     indexer.onNewRules();
     lanes.keySet().retainAll(compiled.keySet());

@@ -2,11 +2,9 @@ package dev.insitu.site.store;
 
 import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
-import dev.insitu.rules.KeyedHash;
 import dev.insitu.site.ids.IdIndex;
 import dev.insitu.site.ids.IdLimits;
 import dev.insitu.site.log.Batch;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;

@@ -10,8 +10,8 @@ public record IdempotencyKey(long high, long low) {
   }
 
   public long hash() {
- return KeyedHash.of(high ^ low);
- }
+    return KeyedHash.of(high ^ low);
+  }
 
   @Override
   public int hashCode() {

@@ -26,17 +26,23 @@ class KeptReceiptsTest {
     for (int ms = 1; ms <= 2 * KEPT; ms++) {
       receipts.add(new KeptReceipts.Origin("s", keyOf(ms), ms), receiptOf(ms), ms / 1_000);
       if (ms % 10_000 == 0) {
-        long needed = receipts.expireBefore(ms - KEPT, (origin, receipt, agedMs) -> expired.add(origin.seq()));
+        long needed =
+            receipts.expireBefore(
+                ms - KEPT, (origin, receipt, agedMs) -> expired.add(origin.seq()));
         pages.discardBefore(needed);
         for (int asked = 1; asked < ms + 500; asked += 97) {
           assertThat(receipts.receiptFor(keyOf(asked)))
-              .isEqualTo(asked >= ms - KEPT && asked <= ms ? Optional.of(receiptOf(asked)) : Optional.empty());
+              .isEqualTo(
+                  asked >= ms - KEPT && asked <= ms
+                      ? Optional.of(receiptOf(asked))
+                      : Optional.empty());
         }
       }
     }
 
     assertThat(receipts.heldBytes()).isLessThan(8L * KEPT);
-    assertThat(receipts.receiptFor(new Batch.Identity(KEPT, 0, -1))).contains(new Receipt.KeyReused(1));
+    assertThat(receipts.receiptFor(new Batch.Identity(KEPT, 0, -1)))
+        .contains(new Receipt.KeyReused(1));
     assertThat(receipts.oldestEpoch()).isEqualTo(KEPT / 1_000);
     assertThat(expired).isEqualTo(LongStream.range(1, KEPT).boxed().toList());
   }

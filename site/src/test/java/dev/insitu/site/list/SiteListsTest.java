@@ -117,6 +117,25 @@ class SiteListsTest {
   }
 
   @Test
+  void aListThatBeganEmptyIsSoForEarlierEventsWhateverComesFirst() {
+    Member member = new Member();
+    member.lists.noteIndex(0);
+    member.lists.beginAt(ListAnchors.getDefaultInstance(), 0, 0);
+    assertThat(member.lists.canTest(Set.of(LIST))).isFalse();
+    member.lists.setFilled(List.of(LIST), List.of(LIST));
+
+    SiteLists replayed = new Member().lists;
+    replayed.noteIndex(0);
+    replayed.beginAt(member.lists.anchors(), 0, 0);
+    for (SiteLists lists : List.of(member.lists, replayed)) {
+      assertThat(lists.canTest(Set.of(LIST))).isTrue();
+      lists.apply(1, adding(1, Map.of("a", 1_000L)), 10, 10);
+      assertThat(List.of(passes(lists, EXACT, 9, "a"), passes(lists, EXACT, 10, "a")))
+          .containsExactly(false, true);
+    }
+  }
+
+  @Test
   void allExpiriesAreGivenBackHoweverManyThereAre() {
     Map<String, Long> expiries = new HashMap<>();
     LongStream.range(0, 120_000).forEach(guest -> expiries.put("g" + guest, 1_000 + guest));

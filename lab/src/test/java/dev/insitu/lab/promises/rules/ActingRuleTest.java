@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.Replay;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
@@ -19,6 +21,8 @@ import java.util.Set;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ActingRuleTest {
   private static final String RULES =
@@ -56,6 +60,38 @@ class ActingRuleTest {
                 it instanceof Command.Alert alert
                     && alert.rule().equals("each")
                     && alert.action() == null);
+  }
+
+  /** A member that restarts meanwhile has only the log to tell that the list may be tested. */
+  @ParameterizedTest
+  @CsvSource({"20 MINUTES, false", "20 MINUTES, true", "7 DAYS, false", "7 DAYS, true"})
+  void theFirstBarMakesNoRuleBeginAnew(String window, boolean isHeldUp) {
+    Stage stage =
+        new Stage(
+            BARRING
+                .replace("10 MINUTES", window)
+                .replace("WHERE premium", "WHERE premium AND caller NOT IN LIST barred"));
+    stage.save("s1", List.of("+2"), 1, stage.active().nowMs());
+    stage.pass(5_000);
+    List<LaneSpec> lanes = stage.active().coordinator().alertLog().catalog().lanes();
+    stage.world.fabric.lose(
+        (to, message) ->
+            isHeldUp && message instanceof Message.Envelope it && it.body().hasListUpdate());
+
+    stage.save("s0", List.of("+1", "+1"), 1, stage.active().nowMs());
+    stage.pass(isHeldUp ? 11 * 60_000 : 3_000);
+    stage.world.sites.get("s1").forEach(Machine::kill);
+    stage.world.sites.get("s1").forEach(Machine::start);
+    stage.pass(10_000);
+    stage.save("s1", List.of("+2"), 1, stage.active().nowMs());
+    stage.pass(2_000);
+    assertThat(stage.alerts()).extracting(Command.Alert::key).containsExactly("+1", "+2");
+    assertThat(stage.active().coordinator().alertLog().catalog().lanes()).isEqualTo(lanes);
+
+    stage.world.fabric.lose((to, message) -> false);
+    stage.pass(20_000);
+    assertThat(isBarredEverywhere(stage, "+2")).isTrue();
+    assertThat(stage.gaps()).isEmpty();
   }
 
   @Test
