@@ -42,7 +42,6 @@ import dev.insitu.site.store.HeapPages;
 import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.Pages;
 import dev.insitu.site.store.SharedPagedLog;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -178,21 +177,20 @@ public final class Site {
 
   /** A log entry for batches from {@link Saves#encode}. Its result holds their receipts. */
   public byte[] entryFor(List<byte[]> batches, long nowMs) {
-    List<Entry.Offer> offers = new ArrayList<>();
-    for (byte[] batch : batches) {
-      Optional<Receipt> earlier =
-          Optional.ofNullable(BatchCodec.Header.read(new ByteReader(batch)).identity())
-              .flatMap(this::receiptFor);
-      offers.add(
-          state == null || earlier.isPresent()
-              ? new Entry.Answered(earlier.orElse(new Receipt.TryAgain()))
-              : state.ids().sift(batch, state.closedMs()));
-    }
+    return entryFor(draft(batches), nowMs);
+  }
+
+  /** The same in two parts, for a member that has other work to do between the draft's steps. */
+  public EntryDraft draft(List<byte[]> batches) {
+    return new EntryDraft(batches, () -> state);
+  }
+
+  public byte[] entryFor(EntryDraft draft, long nowMs) {
     return EntryCodec.encode(
         new Entry.Save(
             Math.max(nowMs, followedMs),
-            state == null ? -1 : state.epoch(),
-            offers,
+            draft.epoch,
+            draft.offers(),
             seat,
             admission.takeCharges()));
   }
@@ -299,13 +297,14 @@ public final class Site {
   }
 
   /**
-   * How much more it would take, had no histories or heads of batches been moved to the {@link
-   * Pages}.
+   * How much more it would take, had no histories, receipts or heads of batches been moved to the
+   * {@link Pages}.
    */
   public long shelvedBytes() {
     return state == null
         ? 0
         : state.store().shelvedBytes()
+            + state.ids().shelvedBytes()
             + state.lanes().stream().mapToLong(cache -> cache.histories().shelvedBytes()).sum();
   }
 

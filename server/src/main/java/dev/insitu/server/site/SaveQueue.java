@@ -94,6 +94,11 @@ final class SaveQueue {
     }
   }
 
+  /** Whether the batches that had come by this instant may be misdated. */
+  boolean doubts(long cameMs) {
+    return cameMs <= doubtedMs;
+  }
+
   int heldBytes() {
     return heldBytes;
   }
@@ -153,7 +158,7 @@ final class SaveQueue {
   /** To the front, in their order, for the next poll. */
   private void putBack(List<Waiting> batches) {
     for (int i = batches.size() - 1; i >= 0; i--) {
-      if (batches.get(i).sinceMs <= doubtedMs) {
+      if (doubts(batches.get(i).sinceMs)) {
         giveUp(batches.get(i));
       } else {
         queue.addFirst(batches.get(i));

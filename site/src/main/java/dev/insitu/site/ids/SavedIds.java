@@ -55,6 +55,21 @@ public final class SavedIds {
 
   private long incarnationMs = Time.MIN_TIME;
 
+  /** Takes the repeats out of one batch. Entries may be applied between its steps. */
+  public interface Sifter {
+    /** Goes through at most so many further rows, and returns how many. */
+    default int sift(int mostRows) {
+      return 0;
+    }
+
+    /** It is empty while rows are left. */
+    Optional<Entry.Offer> offer();
+
+    static Sifter of(Entry.Offer offer) {
+      return () -> Optional.of(offer);
+    }
+  }
+
   /** A batch that has passed the {@link #check}. */
   public static final class Checked {
     private static final Checked WITHOUT_IDS = new Checked(null, new long[0]);
@@ -143,22 +158,27 @@ public final class SavedIds {
         + byStream.values().stream().mapToLong(StreamIds::heldBytes).sum();
   }
 
-  /** What to propose for a batch from {@link BatchCodec#encode}, whose key is new. */
-  public Entry.Offer sift(byte[] offered, long closedMs) {
+  /** Finds what to propose for a batch from {@link BatchCodec#encode}, whose key is new. */
+  public Sifter sift(byte[] offered, long closedMs) {
     RowNotes notes = BatchCodec.notesOf(offered);
     byte[] batch = BatchCodec.withoutNotes(offered);
     Rows rows = rowsWithIds(batch, notes.marks());
     if (rows == null && notes.hasUntimelyRows()) {
-      return new Entry.Answered(new Receipt.Overtaken());
+      return Sifter.of(new Entry.Answered(new Receipt.Overtaken()));
     }
     rows = rows == null ? rowsOfDoubtfulKey(batch, notes.marks()) : rows;
     if (rows == null) {
       Receipt.Skipped skipped = new Receipt.Skipped(0, notes.rejected());
-      return new Entry.Fresh(
-          batch, notes.rejected().isEmpty() ? null : sifting(RowMarks.NONE, skipped));
+      return Sifter.of(
+          new Entry.Fresh(
+              batch, notes.rejected().isEmpty() ? null : sifting(RowMarks.NONE, skipped)));
     } else if (rows.lackUniqueColumn()) {
-      return new Entry.Answered(new Receipt.Overtaken());
+      return Sifter.of(new Entry.Answered(new Receipt.Overtaken()));
     }
+    return sift(batch, rows, notes, closedMs);
+  }
+
+  private Sifter sift(byte[] batch, Rows rows, RowNotes notes, long closedMs) {
     Sieve sieve =
         new Sieve(
             rows,
@@ -167,7 +187,25 @@ public final class SavedIds {
             oldByStream.get(rows.stream().name()),
             store,
             termOf(rows.stream().name(), closedMs));
-    sieve.run(notes.skipsBadRows() || rows.events().header().bookmark() != null);
+    boolean passesBadRows = notes.skipsBadRows() || rows.events().header().bookmark() != null;
+    Entry.Sifting start = sifting(RowMarks.NONE, Receipt.Skipped.NONE);
+    return new Sifter() {
+      @Override
+      public int sift(int mostRows) {
+        return sieve.run(passesBadRows, mostRows);
+      }
+
+      @Override
+      public Optional<Entry.Offer> offer() {
+        return sieve.isDone(passesBadRows)
+            ? Optional.of(offerOf(batch, rows, notes, sieve, start))
+            : Optional.empty();
+      }
+    };
+  }
+
+  private static Entry.Offer offerOf(
+      byte[] batch, Rows rows, RowNotes notes, Sieve sieve, Entry.Sifting start) {
     Rejections rejected = notes.rejected().with(sieve.rejected);
     if (!rejected.isEmpty() && !notes.skipsBadRows()) {
       return new Entry.Answered(new Receipt.Refused(rejected));
@@ -176,7 +214,9 @@ public final class SavedIds {
         sieve.fresh.cardinality() == rows.size()
             ? batch
             : rows.events().encodeOnly(sieve.fresh, rows.stream()),
-        sifting(
+        new Entry.Sifting(
+            start.checkedSeq(),
+            start.catalogVersion(),
             rows.marks().select(sieve.fresh, !rows.isUnique()),
             new Receipt.Skipped(sieve.repeats, rejected)));
   }

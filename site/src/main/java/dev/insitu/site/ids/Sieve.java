@@ -59,9 +59,17 @@ final class Sieve {
     this.own = new IdTable(0, rows.size());
   }
 
-  /** Goes through all rows, or only up to the first bad one. */
-  void run(boolean passesBadRows) {
-    for (row = 0; row < hashes.length && (passesBadRows || rejected.isEmpty()); row++) {
+  /** Whether it has gone through all rows, or as it was told only up to the first bad one. */
+  boolean isDone(boolean passesBadRows) {
+    return row == hashes.length || !(passesBadRows || rejected.isEmpty());
+  }
+
+  /** Goes through at most so many further rows, and returns how many. */
+  int run(boolean passesBadRows, int mostRows) {
+    // That event may have expired since the last call.
+    guess = -1;
+    int first = row;
+    for (; row - first < mostRows && !isDone(passesBadRows); row++) {
       event = null;
       conflict = null;
       if (isRepeat()) {
@@ -83,6 +91,7 @@ final class Sieve {
         }
       }
     }
+    return row - first;
   }
 
   private boolean mayBeForgotten() {

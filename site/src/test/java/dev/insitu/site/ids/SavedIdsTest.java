@@ -3,9 +3,14 @@ package dev.insitu.site.ids;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.ingest.Rejections;
+import dev.insitu.site.EntryDraft;
+import dev.insitu.site.Site;
 import dev.insitu.site.log.Receipt;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SavedIdsTest {
   private static final String PLAIN = "CREATE STREAM s (id TEXT, n INT)";
@@ -93,6 +98,37 @@ class SavedIdsTest {
     assertThat(outcome(site.save(rows(",a,2")))).isEqualTo("0 + 1 []");
     site.pass(70 * MINUTE_MS);
     assertThat(site.members[0].heldIds()).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"other, 2000 + 1000 []", "k1500, TryAgain[]", "k2999, 1999 + 1001 []"})
+  void aLargeBatchIsSiftedInStepsWhileOthersAreSaved(String savedMeanwhile, String outcome) {
+    site.save(rowsUpTo(1_000));
+    Site member = site.members[0];
+    EntryDraft draft = member.draft(List.of(site.batch(rowsUpTo(3_000), null, 0, false)));
+
+    assertThat(List.of(draft.advance(), draft.advance())).containsOnly(true);
+    site.save(rows("T," + savedMeanwhile + ",1"));
+    assertThat(draft.advance()).isFalse();
+
+    assertThat(site.commit(member.entryFor(draft, atMs)))
+        .map(SavedIdsTest::outcome)
+        .containsExactly(outcome);
+  }
+
+  @Test
+  void aCheckpointBetweenThoseStepsHasItSiftedAgain() {
+    Site member = site.members[0];
+    EntryDraft draft = member.draft(List.of(site.batch(rowsUpTo(3_000), null, 0, false)));
+    assertThat(draft.advance()).isTrue();
+    site.pass(11 * MINUTE_MS);
+
+    assertThat(site.commit(member.entryFor(draft, atMs + 11 * MINUTE_MS)))
+        .containsExactly(new Receipt.TryAgain());
+  }
+
+  private String rowsUpTo(int count) {
+    return rows(IntStream.range(0, count).mapToObj(i -> "T,k" + i + ",1").toArray(String[]::new));
   }
 
   @Test
