@@ -343,6 +343,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [One site's backlog filled its quota, and all verdicts waited](full-quota-stalls-all-keys.md)
 - [Credits in place of dropped reports, and backpressure that did not hold](credits.md)
 - [`insitu replace` under a clock that was over 30 days ahead locked the node out](certificate-from-the-future.md)
+- [One batch of repeats held up its member for a second](sifting-in-steps.md)
 
 **Late answers**
 - [Held matches came late after a takeover](held-matches-after-a-takeover.md)
@@ -528,6 +529,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A site gave a list's old entries as its new version](site-mixed-a-lists-versions.md)
 - [A long upload overwrote the changes that were confirmed meanwhile](upload-over-later-changes.md)
 - [A site without its list called barred numbers free, and held up the others](site-without-its-list.md)
+- [The first bar made rules read all their events again](first-bar-reopened-lanes.md)
 
 **The console**
 - [Sending a comment lost another tab's draft](comment-draft-of-another-tab.md)
