@@ -326,6 +326,12 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Putting a site's copy back made every bar last](site-copy-without-expiries.md)
 - [An alert said `removed` of a phone that was never listed](removed-by-nobody.md)
 - [A list that had been emptied came back from a backup as never filled](emptied-list-came-back-unfilled.md)
+- [A backup succeeded without a list that the log had lost](backup-without-a-lost-list.md)
+- [A backup with a large table could not be restored at all](table-too-large-to-restore.md)
+- [A restored alert lost the values that its rule had looked up](restored-alert-lost-its-lookups.md)
+- [A list was dated minutes ahead](list-dated-ahead.md)
+- [A deleted rule went on barring phones](deleted-rule-went-on-barring.md)
+- [Four slips with lists and tables went unnoticed](slips-in-lists-and-tables.md)
 - [A site that was removed long ago silenced rules with `SETTLE`](forgotten-removal.md)
 - [Deleting a rule just after a restore got 404, and the rule came back](deletion-of-a-lost-rule.md)
 - [A search of a wide stream's alerts was never answered](page-of-a-wide-stream.md)

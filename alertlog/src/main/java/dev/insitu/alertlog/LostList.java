@@ -5,12 +5,13 @@ import static dev.insitu.protocol.list.ListVersions.editedMs;
 import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.protocol.list.Change;
+import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListPage;
 import dev.insitu.protocol.proto.ListVersion;
-import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ public record LostList(
         .entrySet()
         .stream()
         .filter(held -> held.getValue().size() > 1 || isOnlyCopy(state, list, held.getKey()))
-        .max(Comparator.comparingLong(held -> held.getKey().getChangedMs()))
+        .max(Map.Entry.comparingByKey(ListVersions.ORDER))
         .map(
             held ->
                 new LostList(
@@ -47,10 +48,18 @@ public record LostList(
                     rows.versionAt(head, editedMs(held.getKey()))));
   }
 
-  /** The name of a list that has such a version. The log then has only a part of it. */
+  /**
+   * The name of a list of which the log has only a part, even if it can't take the rest back, or no
+   * site has told of that yet.
+   */
   public static Optional<String> anyIn(AlertLogStateMachine state) {
+    ListHandler lists = state.lists();
     return state.catalog().extras().getFilledListsList().stream()
-        .filter(list -> find(state, list).isPresent())
+        .map(list -> lists.rows(list).head())
+        .filter(
+            head ->
+                head.getVersion().getNumber() == 0 || !lists.holdersOfLostChanges(head).isEmpty())
+        .map(ListHead::getName)
         .findFirst();
   }
 

@@ -1,6 +1,7 @@
 package dev.insitu.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.host.Folders;
 import dev.insitu.lab.cluster.LocalNode;
@@ -81,18 +82,20 @@ class TablesTest {
   @Test
   @Order(2)
   void aLaterRuleDeclaresItsTableAndSeesEarlierEventsUnderTheFirstRows() throws Exception {
-    cluster.run(
-        "rules",
-        "put",
-        cluster.file(
-            "later.sql",
-            """
+    Run put =
+        cluster.run(
+            "rules",
+            "put",
+            cluster.file(
+                "later.sql",
+                """
             CREATE STREAM calls (caller TEXT, callee TEXT, charge DECIMAL(8, 2));
             CREATE TABLE subs (msisdn TEXT PRIMARY KEY, cap DECIMAL(10, 2), segment TEXT NULL, vip BOOLEAN DEFAULT FALSE);
             CREATE TABLE rates (prefix TEXT PRIMARY KEY, price INT);
             CREATE RULE dear ON calls PARTITION BY LOOKUP_PREFIX(rates.prefix, callee) WITHIN 1 HOUR
             WHERE NOT LOOKUP(subs.vip, caller) HAVING SUM(LOOKUP_PREFIX(rates.price, callee)) >= 70 QUIET 1 HOUR;
             """));
+    assertThat(put.err()).contains("rates has never been filled").doesNotContain("subs has");
     call("s0", "+2", "+882", 1);
     cluster.run(
         "tables",
@@ -161,6 +164,10 @@ class TablesTest {
     cluster.assertRefused("DELETE", "/v1/tables/subs/+9", "", 404, "no such entry");
     cluster.assertRefused("PUT", "/v1/lists/subs", "+1\n", 409, "is a table");
     cluster.assertRefused("PUT", "/v1/lists/subs/+1", "", 409, "is a table");
+    cluster.assertRefused("DELETE", "/v1/lists/subs/+1", "", 409, "is a table");
+    assertThatThrownBy(
+            () -> cluster.coordinators().change("PUT", "/v1/lists/subs", "", "If-None-Match", "*"))
+        .hasMessageContaining("is a table");
 
     assertThat(rows("subs")).isEqualTo(before);
   }
@@ -171,6 +178,8 @@ class TablesTest {
     cluster.run("tables", "set", "subs", "+4", "cap=12345678.90", "segment=", "vip=true");
     List<String> before = rows("subs");
     Path backup = root.resolve("backup");
+    cluster.assertRefused(
+        "PUT", "/v1/tables/subs", "msisdn,cap\n+1,5\n", 400, "the rule dear reads");
     cluster.run("backup", backup);
     cluster.run("tables", "remove", "subs", "+1");
     cluster.run("tables", "set", "subs", "+2", "cap=1");

@@ -36,6 +36,8 @@ public final class ListFile {
               "^" + ADDRESS + "(?:\\h+(?:#|--|//)|(?:#|//)\\h*\\p{L})",
               "^\\+[0-9]+:?\\h[\\h(-]*\\p{L}{2}"));
 
+  private static final Pattern KEPT_AS_TEXT = Pattern.compile("'\\+?[0-9][0-9 ]*'?|=\".*\"");
+
   private static final Pattern ROW =
       Pattern.compile(
           String.join(
@@ -145,6 +147,9 @@ public final class ListFile {
   private static Optional<String> signOfTable(String entry) {
     if (entry.startsWith("\"") && entry.endsWith("\"")) {
       return Optional.of("the entry is in quotes, as in a CSV file: save the list as plain text");
+    }
+    if ((entry.startsWith("'") || entry.startsWith("=")) && KEPT_AS_TEXT.matcher(entry).matches()) {
+      return Optional.of("a spreadsheet has marked this entry as text: give it without that mark");
     }
     if (isRounded(entry)) {
       return Optional.of(ROUNDED);

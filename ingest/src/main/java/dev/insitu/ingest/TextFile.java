@@ -121,7 +121,11 @@ public final class TextFile extends Reader {
     } else if (bytes.hasRemaining()) {
       bytes.position(bytes.position() + (result.isError() ? result.length() : 0));
       throw new Malformed(
-          source + ", line " + line, "the text is not " + decoder.charset(), !result.isError());
+          source + ", line " + line,
+          "the text is not "
+              + decoder.charset()
+              + ": save the file as UTF-8, which a spreadsheet calls CSV UTF-8",
+          !result.isError());
     }
     return false;
   }

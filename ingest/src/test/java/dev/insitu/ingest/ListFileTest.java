@@ -71,6 +71,8 @@ class ListFileTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "'+385989",
+        "=\"00115\"",
         "+88216 # satellite",
         "+88216#satellite",
         "+88216 // satellite",

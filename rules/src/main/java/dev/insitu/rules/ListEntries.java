@@ -7,6 +7,7 @@ import java.util.Optional;
 /** What a list may be named, and what it may hold. */
 public final class ListEntries {
   public static final int MOST_BYTES = 255;
+  public static final long MOST_FILE_BYTES = 1L << 30;
   public static final int MOST_NAME_CHARACTERS = 64;
   public static final int MOST_REASON_CHARACTERS = 500;
 

@@ -247,6 +247,13 @@ public final class Rulebook {
   /** Adds a backup's version to the history. */
   public void remember(SavedRule saved) {
     history.restored().remember(saved, isRunning(saved.getName(), saved.getVersion()), level());
+    if (level().allows(FeatureLevel.V16)) {
+      // The events of its alerts have values in its hidden columns, even if it is not put again.
+      List<Schema> before = List.copyOf(streams.values());
+      if (parse(saved.getText()).isPresent() && !before.equals(List.copyOf(streams.values()))) {
+        publish(catalog.changedMs());
+      }
+    }
   }
 
   /**

@@ -79,7 +79,9 @@ public final class Actions implements AlertHandler.Actor {
     String list = action.list();
     long nowMs = alert.raisedAtMs();
     ListHead head = lists.head(list);
-    if (ListEntries.refusal(alert.key()).isPresent()) {
+    if (lists.keepsOrder() && !lists.addsTo(alert.rule(), list)) {
+      return outcome(Result.WITHDRAWN);
+    } else if (ListEntries.refusal(alert.key()).isPresent()) {
       return outcome(Result.INVALID_KEY);
     } else if (alert.endMs() < losses.unknownUntilMs()) {
       return outcome(Result.RESTORED);

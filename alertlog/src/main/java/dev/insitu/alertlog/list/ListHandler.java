@@ -195,6 +195,13 @@ public final class ListHandler implements StateHandler {
     return head.getUpload() != 0 && !holdersOfLostChanges(head).isEmpty();
   }
 
+  /** Whether the rule of this name, as it stands now, adds to the list. */
+  boolean addsTo(String rule, String list) {
+    return catalog.ruleSet().rule(rule).running().stream()
+        .flatMap(version -> version.rule().action().stream())
+        .anyMatch(action -> action.list().equals(list));
+  }
+
   public boolean hasRoomFor(String list) {
     return heads.get(list) != null || heads.values().size() < MOST_LISTS;
   }
@@ -202,7 +209,10 @@ public final class ListHandler implements StateHandler {
   // Edits.
 
   private void edit(Batch batch, EditList edit) {
-    if (edit.getSeveralCount() > 0) {
+    if (edit.getSeveralCount() > 0 && edit.getRestores()) {
+      giveReasons(batch, edit);
+      return;
+    } else if (edit.getSeveralCount() > 0) {
       editSeveral(batch, edit);
       return;
     }
@@ -229,6 +239,27 @@ public final class ListHandler implements StateHandler {
     ListHead.Builder next = head.toBuilder();
     change(batch, next, wanted.toBuilder().setVersion(version), old.isPresent(), edit.getAtMs());
     publish(batch, next, version, FirstFilling.newBuilder().setEdit(wanted));
+  }
+
+  /** Each has no effect unless the list still has its entry from the version that it names. */
+  private void giveReasons(Batch batch, EditList edit) {
+    ListHead head = head(edit.getList());
+    ListHead.Builder next = head.toBuilder();
+    ListVersion version = uneditedAfter(head, edit.getAtMs(), 0);
+    List<ListEntry> unchanged =
+        edit.getSeveralList().stream()
+            .filter(
+                wanted ->
+                    rows(head.getName())
+                        .find(head, wanted.getText())
+                        .filter(old -> old.getVersion().equals(wanted.getVersion()))
+                        .isPresent())
+            .toList();
+    if (!unchanged.isEmpty() && !isBeingTakenBack(head)) {
+      unchanged.forEach(
+          it -> change(batch, next, it.toBuilder().setVersion(version), true, edit.getAtMs()));
+      publish(batch, next, version);
+    }
   }
 
   /** {@link ListGuard} has found room for them. */
@@ -269,7 +300,7 @@ public final class ListHandler implements StateHandler {
           batch, head(list).toBuilder(), versionAfter(head(list), atMs), FirstFilling.newBuilder());
     }
     ListHead.Builder next = head(list).toBuilder();
-    ListVersion version = versionAfter(head(list), atMs);
+    ListVersion version = actedAfter(head(list), atMs);
     change(batch, next, entry.toBuilder().setVersion(version), wasListed, atMs);
     publish(batch, next, version);
   }
@@ -333,6 +364,21 @@ public final class ListHandler implements StateHandler {
         .setNumber(last.getNumber() + 1)
         .setChangedMs(last.getNumber() == 0 ? atMs : Math.max(atMs, last.getChangedMs() + 1))
         .build();
+  }
+
+  /**
+   * Over 1,000 actions a second would date the list ever further ahead, so from level 16 those
+   * share a date. An upload's is never shared, since later dates tell what it has not replaced.
+   */
+  private ListVersion actedAfter(ListHead head, long atMs) {
+    ListVersion next = versionAfter(head, atMs);
+    long lastMs = head.getVersion().getChangedMs();
+    return keepsOrder()
+            && lastMs >= atMs + Time.CLOCK_TOLERANCE_MS
+            && !head.getVersion().hasEditedMs()
+            && !head.getVersion().equals(head.getBaseVersion())
+        ? next.toBuilder().setChangedMs(lastMs).build()
+        : next;
   }
 
   /** A version that no user has made. It may bring back changes up to {@code editedMs}. */

@@ -294,10 +294,7 @@ final class Uploads {
   }
 
   private boolean isActedOn(String list) {
-    return catalog.ruleSet().named().values().stream()
-        .flatMap(rule -> rule.running().stream())
-        .flatMap(version -> version.rule().action().stream())
-        .anyMatch(action -> action.list().equals(list));
+    return catalog.ruleSet().named().keySet().stream().anyMatch(rule -> lists.addsTo(rule, list));
   }
 
   /** A restore's emptying has the date of the change that it brings back. */

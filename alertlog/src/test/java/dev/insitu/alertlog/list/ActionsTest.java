@@ -16,6 +16,7 @@ import dev.insitu.alertlog.TestLog;
 import dev.insitu.alertlog.change.AuditTrail;
 import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.alertlog.store.Rows;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
@@ -26,6 +27,7 @@ import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
 import dev.insitu.protocol.proto.FirstFilling;
 import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.RaiseLevel;
 import dev.insitu.rules.Shadow;
 import java.util.ArrayList;
@@ -311,6 +313,26 @@ class ActionsTest {
     assertThatThrownBy(() -> log.state.lists().rows(LIST).piece(4, 0))
         .as("a reader of the list must not go on in the upload that is kept")
         .isInstanceOf(ListRows.Replaced.class);
+  }
+
+  @Test
+  void aBurstOfBarsDoesNotDateTheListAhead() {
+    put("lasting", "AT MOST 9000 PER HOUR");
+    for (int key = 0; key < 2_000; key++) {
+      assertThat(act("lasting", "+" + key, T)).isEqualTo(ADDED);
+    }
+
+    ListVersion version = log.state.lists().head(LIST).getVersion();
+    assertThat(version.getNumber()).isEqualTo(2_001);
+    assertThat(version.getChangedMs()).isLessThanOrEqualTo(T + Time.CLOCK_TOLERANCE_MS);
+  }
+
+  @Test
+  void theLateAlertsOfADeletedRuleBarNobody() {
+    log.apply(new Command.DeleteRule("lasting", T, T));
+
+    assertThat(act("lasting", "+1", T - 1, T + 9)).isEqualTo(Result.WITHDRAWN);
+    assertThat(entry("+1")).isEmpty();
   }
 
   @Test

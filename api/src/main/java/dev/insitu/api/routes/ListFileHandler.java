@@ -2,12 +2,12 @@ package dev.insitu.api.routes;
 
 import dev.insitu.api.http.Request;
 import dev.insitu.api.http.Route;
+import dev.insitu.rules.ListEntries;
 import java.nio.file.Path;
 import java.util.OptionalLong;
 
 /** Takes the file of a list or of a table. */
 abstract class ListFileHandler implements Route.FileHandler {
-  private static final long MOST_BYTES = 1L << 30;
   private static final String SEEN = "Seen-Changed-At";
 
   private final CoordinatorApi api;
@@ -18,7 +18,7 @@ abstract class ListFileHandler implements Route.FileHandler {
 
   @Override
   public final long mostBytes() {
-    return MOST_BYTES;
+    return ListEntries.MOST_FILE_BYTES;
   }
 
   @Override

@@ -15,7 +15,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -123,10 +122,9 @@ final class ListRoutes {
   }
 
   private CompletableFuture<Reply> remove(Request request) {
-    ListEntry removal = ListEntry.newBuilder().setText(entryOf(request)).build();
     return coordinator
         .lists()
-        .edit(request.arguments().get(0), removal, OptionalLong.empty(), ChangeRequest.of(request))
+        .remove(request.arguments().get(0), entryOf(request), ChangeRequest.of(request))
         .thenApply(ListRoutes::reply);
   }
 

@@ -39,6 +39,9 @@ public interface ListsApi {
   CompletableFuture<Status> edit(
       String list, ListEntry entry, OptionalLong lifeMs, ChangeRequest request);
 
+  /** Unlike {@link #edit}, it refuses a table. */
+  CompletableFuture<Status> remove(String list, String text, ChangeRequest request);
+
   /** An entry to add or to remove, and for how long if it expires after a time. */
   record Edit(ListEntry entry, OptionalLong lifeMs) {}
 

@@ -569,7 +569,7 @@ paths:
         - {name: Seen-Changed-At, in: header, description: "The list's changed_at before the first try, or 0 if it had none. All later edits stay on top of the file.", schema: {type: integer}}
         - {name: empty, in: query, description: Lets a file without entries empty the list., schema: {type: boolean}}
         - {name: changed_at, in: query, description: "Dates the change back, as a restore does. Epoch milliseconds.", schema: {type: integer}}
-      requestBody: {description: "One entry a line, up to 1 GiB.", content: {text/plain: {schema: {type: string}}}}
+      requestBody: {description: "One entry a line, up to 1 GiB. A tab and a JSON object with expires_at or reason may follow each.", content: {text/plain: {schema: {type: string}}}}
       responses:
         "200": {$ref: "#/components/responses/ListStatus"}
         default: {$ref: "#/components/responses/Problem"}
@@ -1425,7 +1425,7 @@ components:
         timeUnit: {type: string}
         timeFormat: {type: string}
         timeZone: {type: string}
-    ActionResult: {enum: [added, extended, present, limit, list_unavailable, list_full, invalid_key, removed, restored]}
+    ActionResult: {enum: [added, extended, present, limit, list_unavailable, list_full, invalid_key, removed, restored, withdrawn]}
     Action:
       type: object
       description: What the rule's THEN has done with an alert's key. Revisions and shadows have none.

@@ -55,6 +55,11 @@ final class FakeLists implements ListsApi {
   }
 
   @Override
+  public CompletableFuture<Status> remove(String list, String text, ChangeRequest request) {
+    return completedFuture(STATUS);
+  }
+
+  @Override
   public CompletableFuture<Status> editSeveral(
       String list, List<Edit> edits, ChangeRequest request) {
     return completedFuture(STATUS);

@@ -180,21 +180,34 @@ public final class RestorePlanner {
   private void plan(SavedList saved) {
     ListRows rows = state.lists().rows(saved.getName());
     ListHead own = rows.head();
+    List<ListEntry> lacking = new ArrayList<>();
     for (ListEntry entry : saved.getAnnotatedList()) {
       ListEntry found = rows.find(own, entry.getText()).orElse(null);
       if (found != null
           && ListDigest.ofNote(found) != ListDigest.ofNote(entry)
           && ((standsAsUploaded(found, own) && isUploadOf(saved, own))
               || (own.getLacksReasons() && hasLostReason(found, entry)))) {
-        EditList.Builder edit =
-            EditList.newBuilder()
-                .setList(saved.getName())
-                .setEntry(entry.toBuilder().clearVersion())
-                .setAtMs(own.getVersion().getChangedMs())
-                .setRestores(true);
         count(Outcome.RESTORED);
-        commands.add(ListCommands.edit(edit.setOnlyOver(found.getVersion().getNumber())));
+        lacking.add(entry.toBuilder().setVersion(found.getVersion()).build());
       }
+    }
+    EditList edit =
+        EditList.newBuilder()
+            .setList(saved.getName())
+            .setAtMs(own.getVersion().getChangedMs())
+            .setRestores(true)
+            .build();
+    // Each version dates the list a millisecond later, so they share one from level 16.
+    if (!state.catalog().level().allows(FeatureLevel.V16)) {
+      for (ListEntry entry : lacking) {
+        commands.add(
+            ListCommands.edit(
+                edit.toBuilder()
+                    .setEntry(entry.toBuilder().clearVersion())
+                    .setOnlyOver(entry.getVersion().getNumber())));
+      }
+    } else if (!lacking.isEmpty()) {
+      commands.add(ListCommands.edit(edit.toBuilder().addAllSeveral(lacking)));
     }
   }
 
@@ -341,7 +354,7 @@ public final class RestorePlanner {
         state.siteList().names().stream()
             .map(site -> lists.heldBy(site, name))
             .filter(held -> lists.isLost(own, held))
-            .mapToLong(ListVersions::editedMs)
+            .mapToLong(held -> editedMsBeside(held, saved.getVersion()))
             .max()
             .orElse(0);
     ListRows rows = lists.rows(name);
@@ -371,7 +384,7 @@ public final class RestorePlanner {
       return ListStanding.UNKNOWN;
     }
     long savedMs = editedMs(saved.getVersion());
-    if (changedMs <= savedMs) {
+    if (changedMs <= savedMs && !hasActedSince(saved.getVersion(), rows)) {
       return ListStanding.OLDER;
     }
     return lostMs <= savedMs
@@ -379,6 +392,20 @@ public final class RestorePlanner {
             && hasOnlyActionsAfter(savedMs, rows, own)
         ? ListStanding.ACTED_ON
         : ListStanding.CHANGED;
+  }
+
+  /** A burst of actions shares a date, so a version with a higher number counts as later. */
+  private static long editedMsBeside(ListVersion held, ListVersion saved) {
+    boolean sharesDate = !held.hasEditedMs() && held.getChangedMs() == saved.getChangedMs();
+    return editedMs(held) + (sharesDate && ListVersions.isAfter(held, saved) ? 1 : 0);
+  }
+
+  private static boolean hasActedSince(ListVersion saved, ListRows rows) {
+    boolean[] found = {false};
+    if (saved.getNumber() > 0 && rows.hasHad(saved)) {
+      rows.scanFeed(saved.getNumber(), edit -> !(found[0] = !edit.getVersion().hasEditedMs()));
+    }
+    return found[0];
   }
 
   /** A rule that acts before the operator gets to restore its list must not keep that out. */

@@ -361,6 +361,27 @@ class RestorePlannerTest {
         .containsExactly(shadow);
   }
 
+  @Test
+  void anAlertKeepsWhatItsRuleHadLookedUpThoughThatRuleIsNotPutAgain() {
+    put(
+        original,
+        "listed",
+        "CREATE RULE listed ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE caller IN LIST hot HAVING COUNT(*) >= 1");
+    put(
+        other,
+        "own",
+        "CREATE RULE own ON calls PARTITION BY caller WITHIN 1 MINUTE WHERE caller IN LIST cold HAVING COUNT(*) >= 1");
+    Event call = new Event(TAKEN_MS + 9, "s0", List.of(new Value.Text("+1"), new Value.Int(1)));
+    original.apply(
+        alert("listed", "ana", TAKEN_MS + 9).withEvidence(List.of(new Command.Exhibit(0, call))));
+
+    restore(other, backUp(store));
+
+    AlertPage.Item item = other.readAll(new AlertFilter(null, "ana", 0, NOW_MS), 0, 9).get(0);
+    assertThat(((Command.Alert) item.record()).evidence().get(0).event().values())
+        .containsExactly(call.value(0), Value.ABSENT, call.value(1));
+  }
+
   private static void put(TestLog log, String name, String text) {
     log.apply(new Command.PutRule(text, TAKEN_MS));
     log.apply(TestLog.activation(log.state, name, TAKEN_MS));

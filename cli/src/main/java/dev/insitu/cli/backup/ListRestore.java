@@ -20,11 +20,14 @@ import dev.insitu.protocol.proto.ListComparison;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.RestoreStep;
 import dev.insitu.protocol.proto.SavedList;
+import dev.insitu.rules.ListEntries;
 import dev.insitu.rules.TableSchema;
 import java.io.BufferedInputStream;
+import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.io.OutputStreamWriter;
 import java.io.Writer;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,11 +36,14 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.zip.Deflater;
+import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Puts one list or table back as an ordinary upload, whose lines have the reasons and expiries.
- * Before level 16 those follow the upload as edits. All waits in temporary files meanwhile.
+ * Before level 16, or if the file would be too large, those follow the upload as edits. All waits
+ * in temporary files meanwhile.
  */
 record ListRestore(
     RestoreSteps steps, Optional<TableSchema> table, Path entries, Path annotations) {
@@ -72,7 +78,7 @@ record ListRestore(
       throws IOException {
     ListComparison.Builder list =
         ListComparison.newBuilder().setName(first.getName()).setVersion(first.getVersion());
-    try (Writer lines = Files.newBufferedWriter(entries);
+    try (Writer lines = openEntries();
         OutputStream notes = Files.newOutputStream(annotations)) {
       for (SavedList part = first; ; part = reader.next().getList()) {
         Set<String> expired = new HashSet<>();
@@ -103,6 +109,20 @@ record ListRestore(
           return list.build();
         }
       }
+    }
+  }
+
+  /** Each row names all its columns, so a table's file would be too large without compression. */
+  private Writer openEntries() throws IOException {
+    OutputStream file = Files.newOutputStream(entries);
+    return new BufferedWriter(
+        new OutputStreamWriter(table.isPresent() ? new QuickGzip(file) : file, UTF_8));
+  }
+
+  private static final class QuickGzip extends GZIPOutputStream {
+    QuickGzip(OutputStream file) throws IOException {
+      super(file, 1 << 16);
+      def.setLevel(Deflater.BEST_SPEED);
     }
   }
 
@@ -156,7 +176,10 @@ record ListRestore(
     Query query = list.getSize() == 0 ? Query.NONE.with("empty", true) : Query.NONE;
     String path =
         (table.isPresent() ? "/v1/tables/" : "/v1/lists/") + Nodes.segment(list.getName());
-    boolean isOneChange = table.isPresent() || compared.path("takes_notes").asBoolean();
+    boolean isOneChange =
+        table.isPresent()
+            || (compared.path("takes_notes").asBoolean()
+                && Files.size(entries) <= ListEntries.MOST_FILE_BYTES);
     Path file = isOneChange ? entries : withoutNotes();
     JsonNode put;
     if (standing.equals("older")) {

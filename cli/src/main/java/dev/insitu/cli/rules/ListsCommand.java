@@ -11,6 +11,7 @@ import dev.insitu.cli.client.Target;
 import dev.insitu.ingest.ListFile;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.rules.ListEntries;
+import dev.insitu.rules.Rule;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;
@@ -19,6 +20,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -40,7 +43,7 @@ public final class ListsCommand {
     Path checked = Files.createTempFile("insitu-list", null);
     checked.toFile().deleteOnExit();
     try {
-      long lines = copyEntries(file, checked);
+      long lines = copyEntries(file, checked, output);
       if (lines == 0 && !mayEmpty) {
         throw new IllegalArgumentException(
             file + " has no entries; if the list is to be empty, add --empty");
@@ -59,14 +62,20 @@ public final class ListsCommand {
     }
   }
 
-  private static long copyEntries(Path from, Path to) throws IOException {
+  private static long copyEntries(Path from, Path to, Output output) throws IOException {
     long[] lines = {0};
+    boolean[] hasWarned = {false};
     try (Writer copy = Files.newBufferedWriter(to)) {
       ListFile.readNoted(
           from,
           (entry, note) -> {
             copy.append(ListFile.format(entry, note)).append('\n');
             lines[0]++;
+            if (!hasWarned[0] && entry.contains(" ") && entry.matches("\\+?[0-9][0-9 ]*")) {
+              hasWarned[0] = true;
+              output.note(
+                  "warning: '%s' matches only a number with just these spaces".formatted(entry));
+            }
           });
     }
     return lines[0];
@@ -203,6 +212,23 @@ public final class ListsCommand {
   /** Leaves a list alone that exists. */
   static void create(Nodes coordinators, String name) throws IOException, InterruptedException {
     coordinators.change("PUT", LIST.pathOf(name), "", "If-None-Match", "*");
+  }
+
+  /** It leaves out a list that one of these rules adds to. */
+  static void warnOfUnfilled(Nodes coordinators, Output output, List<Rule> rules)
+      throws IOException, InterruptedException {
+    Set<String> read = new TreeSet<>();
+    rules.forEach(rule -> read.addAll(rule.lists()));
+    for (String name : read) {
+      JsonNode list = coordinators.get(LIST.pathOf(name));
+      if (list.get("version").asLong() == 0
+          && rules.stream()
+              .flatMap(rule -> rule.action().stream())
+              .noneMatch(action -> action.list().equals(name))) {
+        output.note(
+            "warning: %s has never been filled, so its rules find nothing there".formatted(name));
+      }
+    }
   }
 
   static List<String> names(Nodes coordinators) throws IOException, InterruptedException {

@@ -96,6 +96,7 @@ public final class RulesCommand {
     rules.forEach(
         rule ->
             RuleNotes.warnings(rule).forEach(warning -> output.note(rule.name() + ": " + warning)));
+    ListsCommand.warnOfUnfilled(coordinators, output, rules);
     boolean allLive = true;
     for (int i = 0; i < puts.size(); i++) {
       JsonNode put = puts.get(i);

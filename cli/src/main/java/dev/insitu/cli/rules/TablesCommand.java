@@ -52,7 +52,9 @@ public final class TablesCommand {
       @Mixin Target target,
       @Mixin Output output,
       @Mixin LayoutOptions layout,
-      @Option(names = "--empty", description = "Lets a file without rows empty the table.")
+      @Option(
+              names = "--empty",
+              description = "Lets the file empty the table, or a column that a rule reads.")
           boolean mayEmpty,
       @Parameters(paramLabel = "NAME", description = "The table.") String name,
       @Parameters(

@@ -19,6 +19,7 @@ import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.BackupHead;
+import dev.insitu.protocol.proto.BackupPiece;
 import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.CommandBody;
@@ -36,6 +37,7 @@ import dev.insitu.protocol.proto.ListUpdate;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.protocol.proto.NoteListsHeld;
 import dev.insitu.protocol.proto.RaiseLevel;
+import dev.insitu.protocol.proto.SavedList;
 import dev.insitu.protocol.proto.SiteAnswered;
 import dev.insitu.rules.Script;
 import dev.insitu.testing.KnownBug;
@@ -146,6 +148,25 @@ class LostListTest {
         .containsExactly(entry("early").build(), entry("late").build());
     assertThat(rows.head().getSize()).isEqualTo(2);
     assertThat(LostList.anyIn(log)).isEmpty();
+  }
+
+  @Test
+  void aBackupsReasonsComeBackInOneVersionButNotOverALaterEdit() {
+    upload(2, List.of("a", "b", "c"), commit -> commit.setLacksReasons(true).setEditedMs(2_000));
+    SavedList.Builder saved = SavedList.newBuilder().setName("hot").setOnlyLostReasons(true);
+    Stream.of("a", "b", "c").forEach(text -> saved.addAnnotated(entry(text).setReason("why")));
+    RestorePlanner planner = new RestorePlanner(log, BackupHead.getDefaultInstance());
+    planner.plan(BackupPiece.newBuilder().setList(saved).build(), 3_000);
+    edit(entry("b").setReason("later"), 3_000);
+
+    planner.commands().forEach(this::apply);
+    planner.commands().forEach(this::apply);
+
+    ListRows rows = log.lists().rows("hot");
+    assertThat(rows.page(rows.head(), "", 9))
+        .map(ListEntry::getReason)
+        .containsExactly("why", "later", "why");
+    assertThat(rows.head().getVersion().getNumber()).isEqualTo(3);
   }
 
   private void restoreExpiry(String text) {
@@ -296,6 +317,7 @@ class LostListTest {
     assertThat(LostList.find(log, "hot")).isEmpty();
     assertThat(log.lists().holdersOfLostChanges(log.lists().head("hot"))).containsExactly("s0");
     assertThat(log.changes().obstacleTo(edit)).contains(ChangeOutcome.CHANGE_LIST_INCOMPLETE);
+    assertThat(LostList.anyIn(log)).as("no backup may be taken").contains("hot");
 
     assertThat(log.changes().obstacleTo(List.of(ListCommands.begin("hot", 2)))).isEmpty();
     apply(ListCommands.begin("hot", 2));

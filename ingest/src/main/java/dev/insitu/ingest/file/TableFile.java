@@ -28,20 +28,21 @@ public final class TableFile {
 
   private TableFile() {}
 
-  /** It closes the lines. */
-  public static void read(
+  /** It closes the lines. Returns the optional columns that the file's header lacks. */
+  public static List<Schema.Column> read(
       Lines lines, TableSchema table, FileForm form, Consumer<String> notes, Sink sink)
       throws IOException {
     try (lines) {
       // An empty file needs no header, but a damaged one must not pass for empty.
       if (lines.peek(Table.START_CHARACTERS).isEmpty() && lines.next() == null) {
-        return;
+        return List.of();
       }
       EventFile rows = EventFile.open(lines, table.asStream(), form, notes);
       while (rows.advance()) {
         List<Value> values = rows.values();
         sink.accept(rowOf(table, values, rows), values, rows.line());
       }
+      return table.columns().stream().filter(column -> !rows.has(column.name())).toList();
     }
   }
 

@@ -263,7 +263,11 @@ final class ActionCheck implements StateHandler {
     List<Long> added = addedMs.computeIfAbsent(alert.rule(), rule -> new ArrayList<>());
     boolean isValid = ListEntries.refusal(alert.key()).isEmpty();
     boolean isCleared = alert.endMs() < removedMs.getOrDefault(place, Time.MIN_TIME);
-    boolean mayAct = isValid && alert.endMs() >= lossMs && !isCleared;
+    boolean isWithdrawn =
+        log.ruleSet().rule(alert.rule()).running().stream()
+            .flatMap(version -> version.rule().action().stream())
+            .noneMatch(now -> now.list().equals(action.list()));
+    boolean mayAct = isValid && !isWithdrawn && alert.endMs() >= lossMs && !isCleared;
     boolean isRight =
         switch (result) {
           case ADDED ->
@@ -278,6 +282,7 @@ final class ActionCheck implements StateHandler {
           case INVALID_KEY -> !isValid;
           case REMOVED ->
               isCleared || alert.endMs() < perhapsRemovedMs.getOrDefault(place, Time.MIN_TIME);
+          case WITHDRAWN -> isWithdrawn;
           case RESTORED -> alert.endMs() < lossMs;
           case LIST_UNAVAILABLE -> log.awaitsSiteSinceMs().isPresent() && lossMs > Time.MIN_TIME;
           case LIST_FULL, UNRECOGNIZED -> false;

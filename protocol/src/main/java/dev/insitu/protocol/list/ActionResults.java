@@ -15,7 +15,9 @@ public final class ActionResults {
 
   /** Whether it has not acted although the rule's author would have wanted it to. */
   public static boolean wasHindered(ActionOutcome outcome) {
-    return !hasActed(outcome) && outcome.getResult() != ActionOutcome.Result.REMOVED;
+    return !hasActed(outcome)
+        && outcome.getResult() != ActionOutcome.Result.REMOVED
+        && outcome.getResult() != ActionOutcome.Result.WITHDRAWN;
   }
 
   /** As records and metrics spell it. */
@@ -33,6 +35,7 @@ public final class ActionResults {
           case INVALID_KEY -> "the key is no valid entry of a list";
           case REMOVED -> "a person has removed the entry since the window ended";
           case RESTORED -> "the window ended before a restore, which may have lost a removal";
+          case WITHDRAWN -> "the rule has been deleted, or no longer adds to this list";
           case UNRECOGNIZED -> "its reason is known only to a later build";
         });
   }

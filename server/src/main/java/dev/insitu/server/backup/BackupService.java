@@ -80,7 +80,7 @@ public final class BackupService implements BackupsApi {
     Optional<String> lost = LostList.anyIn(log.state());
     if (lost.isPresent()) {
       throw Problem.unavailable(
-          "the coordinators' log has lost changes of the list %s, and is taking them back from the sites; if those are gone, put the list again"
+          "the coordinators' log has lost changes of the list %s, and a backup would lack them; unless they come back from the sites, see 'insitu lists show %1$s' and put the list again"
               .formatted(lost.get()));
     }
   }

@@ -139,6 +139,18 @@ public final class ListService implements ListsApi, AutoCloseable {
     return change(list, request, () -> editOf(list, entry, lifeMs, request.by()));
   }
 
+  @Override
+  public CompletableFuture<Status> remove(String list, String text, ChangeRequest request) {
+    return change(
+        list,
+        request,
+        () -> {
+          requireNoTable(list);
+          ListEntry removal = ListEntry.newBuilder().setText(text).build();
+          return editOf(list, removal, OptionalLong.empty(), request.by());
+        });
+  }
+
   /** The change that adds or removes an entry. Call it once this node is up to date. */
   public Change editOf(String list, ListEntry entry, OptionalLong lifeMs, Caller by) {
     requireLevel();
@@ -202,6 +214,7 @@ public final class ListService implements ListsApi, AutoCloseable {
         request,
         () -> {
           requireLevel();
+          requireNoTable(list);
           return new Change(
               "create",
               List.of(ListCommands.create(list)),
@@ -263,7 +276,16 @@ public final class ListService implements ListsApi, AutoCloseable {
     return upload(
         table,
         file,
-        () -> new UploadedFile.OfTable(file, tableNamed(table), form, notes),
+        () -> {
+          TableSchema declared = tableNamed(table);
+          return new UploadedFile.OfTable(
+              file,
+              declared,
+              form,
+              notes,
+              lacking ->
+                  ReadColumns.refuseToEmpty(mayEmpty ? List.of() : lacking, declared, log.get()));
+        },
         changedMs,
         mayEmpty,
         seenMs,
@@ -348,6 +370,8 @@ public final class ListService implements ListsApi, AutoCloseable {
                 throw Problem.badLine(bad.line(), bad.reason());
               } catch (TraceException bad) {
                 throw Problem.badLine(bad.line(), bad.reason());
+              } catch (ListRows.Replaced meanwhile) {
+                throw Problem.unavailable("the list has just been replaced");
               } catch (IOException | UncheckedIOException failure) {
                 throw diskProblem(failure);
               } catch (InterruptedException stopped) {

@@ -9,10 +9,12 @@ import dev.insitu.ingest.file.TableFile;
 import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.proto.ListEntry;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.TableSchema;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** The body of an upload: the entries of a list, or the rows of a table. */
@@ -56,11 +58,20 @@ interface UploadedFile {
     }
   }
 
-  record OfTable(Path file, TableSchema table, FileForm form, Consumer<String> notes)
+  /**
+   * @param onLacking takes the optional columns that the file lacks
+   */
+  record OfTable(
+      Path file,
+      TableSchema table,
+      FileForm form,
+      Consumer<String> notes,
+      Consumer<List<Schema.Column>> onLacking)
       implements UploadedFile {
     @Override
     public void read(Sink sink) throws IOException {
-      TableFile.read(lines(), table, form, notes, (row, values, line) -> sink.accept(row));
+      onLacking.accept(
+          TableFile.read(lines(), table, form, notes, (row, values, line) -> sink.accept(row)));
     }
 
     /** Only a second reading finds the line, since a sort that kept it would be slower. */

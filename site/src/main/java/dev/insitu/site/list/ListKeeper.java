@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.ListHoldings;
 import dev.insitu.protocol.proto.ListPiece;
@@ -109,8 +110,8 @@ public final class ListKeeper {
             || (update.hasExpiries() && !lists.named(update.getList()).expiries.areAll())
             || (update.hasEdits()
                 && (!update.getEdits().getComplete()
-                    || update.getEdits().getTo().getChangedMs()
-                        > lists.named(update.getList()).latest().version().getChangedMs()
+                    || ListVersions.isAfter(
+                        update.getEdits().getTo(), lists.named(update.getList()).latest().version())
                     || !lists.named(update.getList()).isFilled())));
   }
 

@@ -7,6 +7,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.Protos;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeWriter;
+import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.proto.ListAnchor;
 import dev.insitu.protocol.proto.ListAnchors;
 import dev.insitu.protocol.proto.ListPage;
@@ -165,7 +166,7 @@ public final class SiteLists {
           wanted.getValue().getNumber() == 0
               ? Optional.of(Contents.EMPTY)
               : named(wanted.getKey()).uses().stream()
-                  .filter(use -> use.version().getChangedMs() >= wanted.getValue().getChangedMs())
+                  .filter(use -> !ListVersions.isAfter(wanted.getValue(), use.version()))
                   .findFirst()
                   .map(HeldList.Use::tested);
       if (held.isEmpty()) {
@@ -366,8 +367,7 @@ public final class SiteLists {
 
   /** Whether this member has neither the version that a checkpoint names, nor a later one. */
   public boolean lacks(ListAnchor anchor) {
-    return named(anchor.getList()).latest().version().getChangedMs()
-            < anchor.getVersion().getChangedMs()
+    return ListVersions.isAfter(anchor.getVersion(), named(anchor.getList()).latest().version())
         && versions(anchor.getList()).stream()
             .noneMatch(held -> held.version().equals(anchor.getVersion()));
   }

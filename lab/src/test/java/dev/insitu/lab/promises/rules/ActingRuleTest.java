@@ -8,8 +8,11 @@ import dev.insitu.lab.simulator.Machine;
 import dev.insitu.lab.simulator.Replay;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.codec.CommandCodec;
+import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListVersion;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Script;
@@ -109,6 +112,29 @@ class ActingRuleTest {
 
     assertThat(stage.world.sites.get("s1").get(0).site().lists().versions("barred"))
         .hasSizeBetween(10, 15);
+  }
+
+  /** Their versions share a date, and a site must take each for later than the one before. */
+  @Test
+  void barsReachEverySiteWhileTheListsDateStandsStill() {
+    Stage stage = new Stage(BARRING);
+    stage.pass(10_000);
+    ListEntry early = ListEntry.newBuilder().setText("dated ahead").setPresent(true).build();
+    long aheadMs = stage.active().nowMs() + 60_000;
+    var unused =
+        stage.world.alertLog.append(
+            stage.active(),
+            CommandCodec.encode(List.of(ListCommands.edit("barred", early, aheadMs))));
+    for (int phone = 0; phone < 3; phone++) {
+      for (int call = 0; call < 3; call++) {
+        stage.save("s" + call % 2, List.of("+" + phone), 1, stage.active().nowMs());
+      }
+      stage.pass(3_000);
+      assertThat(isBarredEverywhere(stage, "+" + phone)).isTrue();
+    }
+
+    assertThat(stage.world.sites.get("s1").get(0).site().lists().versions("barred"))
+        .allMatch(held -> held.version().getChangedMs() == aheadMs);
   }
 
   @Test
