@@ -136,6 +136,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A site that had missed a raise of the lateness gave false alerts and silent misses](missed-raise-of-a-lateness.md)
 - [Gaps where nothing was lost, and ids that stayed, after a lower lateness](dating-under-a-changed-lateness.md)
 - [A lateness below a rule's `SETTLE`, and restores of a lateness](lateness-below-a-settle.md)
+- [An alerted phone was clear in the spelling that it called with](key-under-coalesce.md)
+- [The standby was called warm though stopping the active coordinator stopped all alerts](warm-without-a-voter.md)
 - [Filters that print alike were taken for the same](filters-that-print-alike.md)
 - [A withdrawn allowance skipped every 512th key](withdrawal-skips-a-key.md)
 - [Two ways in which a catch-up hid a match](ceilings-after-a-catch-up.md), and an ordeal for one site.
@@ -538,6 +540,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The first bar made rules read all their events again](first-bar-reopened-lanes.md)
 
 **The console**
+- [The console showed old or partial facts in seven places](console-behind-the-cluster.md)
+- [Signing out left the sign-in at the coordinator before](sign-in-left-behind.md)
+- [An old offer unbarred a fraud, and a case did not show its key's bar](offer-that-unbarred-a-fraud.md)
 - [Sending a comment lost another tab's draft](comment-draft-of-another-tab.md)
 - [Closing several cases went over a colleague's unseen note](bulk-close-over-a-note.md)
 - [Typing a note closed cases with wrong verdicts](note-closed-cases.md)

@@ -58,6 +58,7 @@ public record Asset(String name, String mediaType, byte[] content) {
                 "pages.js",
                 "pending.js",
                 "precision.js",
+                "bars.js",
                 "comment-box.js",
                 "queue-keys.js",
                 "records.js",

@@ -5,12 +5,9 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import dev.insitu.alertlog.records.Spellings;
 import dev.insitu.api.http.Problem;
-import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Numbers;
 import dev.insitu.rules.PartitionKey;
-import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
-import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import java.io.IOException;
@@ -54,19 +51,21 @@ public final class KeySpelling {
     Map<String, String> byRule = new HashMap<>();
     for (Rule rule : rules) {
       if (name == null || rule.name().equals(name)) {
-        boolean mayCut = name != null || !isPlainText(rule.key());
+        boolean mayShorten = name != null || !cutsPlainText(rule.key());
         byKey
             .computeIfAbsent(rule.key(), key -> ifItFits(key, written))
             .filter(spelled -> !spelled.equals(written))
-            .filter(spelled -> mayCut || spelled.length() >= written.length())
+            .filter(spelled -> mayShorten || spelled.length() >= written.length())
             .ifPresent(spelled -> byRule.put(rule.name(), spelled));
       }
     }
     return new Spellings(byRule);
   }
 
-  private static boolean isPlainText(PartitionKey key) {
-    return key.parts().size() == 1 && key.parts().get(0).type() == Schema.Type.TEXT;
+  private static boolean cutsPlainText(PartitionKey key) {
+    return key.parts().size() == 1
+        && key.parts().get(0).type() == Schema.Type.TEXT
+        && TextKeys.cuts(key.parts().get(0).value());
   }
 
   private static Optional<String> ifItFits(PartitionKey key, String written) {
@@ -101,57 +100,9 @@ public final class KeySpelling {
 
   private static Value value(PartitionKey.Part part, String text) {
     if (part.type() == Schema.Type.TEXT) {
-      if (!mayBeAppliedAgain(part.value())) {
-        return new Value.Text(text);
-      }
-      Predicate.Literal written = new Predicate.Literal(new Value.Text(text));
-      // Only a text that was copied from an alert has been through LOWER already.
-      boolean isKey = folded(part.value(), written, true).equals(written);
-      return isKey ? written.value() : folded(part.value(), written, false).value();
+      return new Value.Text(TextKeys.meantBy(text, part.value()));
     }
     return part.type() == Schema.Type.BOOLEAN ? truth(text) : number(text, part.scale());
-  }
-
-  /** Whether the expression leaves its own results as they are, as those of alerts must stay. */
-  private static boolean mayBeAppliedAgain(Predicate.Operand operand) {
-    if (!(operand instanceof Predicate.Call call)) {
-      return true;
-    }
-    return switch (call.function()) {
-      case RIGHT, TRIM, E164 -> !(call.arguments().get(0) instanceof Predicate.Call);
-      default -> isOnlyCutOrLowered(call);
-    };
-  }
-
-  private static boolean isOnlyCutOrLowered(Predicate.Operand operand) {
-    return !(operand instanceof Predicate.Call call)
-        || ((call.function() == ScalarFunction.LEFT || call.function() == ScalarFunction.LOWER)
-            && isOnlyCutOrLowered(call.arguments().get(0)));
-  }
-
-  /** Puts the text through the functions that the rule puts an event's text through. */
-  private static Predicate.Literal folded(
-      Predicate.Operand operand, Predicate.Literal text, boolean lowered) {
-    if (!(operand instanceof Predicate.Call call)) {
-      return text;
-    }
-    Predicate.Operand[] arguments = call.arguments().toArray(Predicate.Operand[]::new);
-    Predicate.Literal inner =
-        folded(
-            arguments[0],
-            lowered && call.function() == ScalarFunction.LOWER ? unexpanded(text) : text,
-            lowered);
-    arguments[0] = inner;
-    return Expressions.call(call.function(), arguments) instanceof Predicate.Literal result
-            && result.value() instanceof Value.Text
-        ? result
-        : inner;
-  }
-
-  /** LOWER makes two characters of a dotted capital I, which a LEFT before it counted as one. */
-  private static Predicate.Literal unexpanded(Predicate.Literal text) {
-    String written = ((Value.Text) text.value()).text();
-    return new Predicate.Literal(new Value.Text(written.replace("i\u0307", "İ")));
   }
 
   private static Value truth(String text) {

@@ -11,7 +11,6 @@ import dev.insitu.coordinator.liveness.StandbyStatus;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import java.io.IOException;
 import java.util.List;
-import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
 
 /** Says whether the standby is warm, and hands the work over to it. */
@@ -66,7 +65,7 @@ final class StandbyRoutes {
 
   static void write(JsonGenerator json, StandbyStatus status) throws IOException {
     json.writeStringField("active", status.active());
-    json.writeStringField("state", status.state().name().toLowerCase(Locale.ROOT));
+    json.writeStringField("state", status.word());
     json.writeStringField("detail", status.detail());
     if (!status.team().isEmpty()) {
       json.writeStringField("team", status.team());

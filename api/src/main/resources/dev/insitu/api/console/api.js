@@ -61,6 +61,10 @@ export async function patiently(task) {
 
 export const get = (path) => call("GET", path);
 
+/** With each number as the text that was sent. */
+export const getExactly = async (path) =>
+  JSON.parse((await exchange("GET", path)).text, (name, value, context) => (typeof value === "number" ? context?.source ?? value : value));
+
 /** The headers that all tries of one change share, so that it is made once and undoes no later one. */
 export async function newChange() {
   const { now } = await patiently(() => get("v1/streams"));

@@ -1,6 +1,7 @@
 // One case: its alerts, its history, and all that an analyst can do to it.
 
 import { address, callOnce, get, isPassing, me, patiently } from "./api.js";
+import { barsNow, offerToLiftBars, withdrawOffers } from "./bars.js";
 import { commentBox, releaseCommentBox } from "./comment-box.js";
 import { button, byId, html, link, show, span, table } from "./dom.js";
 import { widthOf } from "./events.js";
@@ -10,7 +11,7 @@ import { onSubmit } from "./forms.js";
 import { load, setBusy } from "./loading.js";
 import { announce } from "./notices.js";
 import { severityOf } from "./records.js";
-import { offerToLiftBars, patch, pathOfCase } from "./verdicts.js";
+import { patch, pathOfCase } from "./verdicts.js";
 
 export const NOBODY = "nobody";
 
@@ -61,6 +62,7 @@ export function showCase(card, id, onKnown = () => {}, complaint = false) {
     const newest = offset === undefined ? undefined : await fetchEvidence(offset).catch(() => undefined);
     if (!isWanted()) return false;
     onKnown(one, true);
+    withdrawOffers(one);
     outdatedIf(async () => (await get(path)).etag !== one.etag);
     const { area, close } = work(card, one, path, history, lists, complaint, { isInSight, conclude, onClosed: onKnown });
     judges.set(card, close);
@@ -127,7 +129,7 @@ function work(card, one, path, history, lists, complaint, { isInSight, conclude,
     try {
       const now = await task();
       const isOvertaken = Object.entries(wanted).some(([name, value]) => now[name] !== value);
-      if (wanted.status) offerToLiftBars(now, history);
+      if (wanted.status) offerToLiftBars(now);
       if (isOvertaken) conclude(one, OVERTAKEN);
       else onDone(now);
       return !isOvertaken;
@@ -172,6 +174,7 @@ function work(card, one, path, history, lists, complaint, { isInSight, conclude,
     problem,
     html("h3", {}, "Assigned to"), mayWork ? assignment : html("p", {}, one.assignee ?? NOBODY),
     html("h3", {}, "History"), html("div", { "data-empty": "Nobody has worked on it yet." }, history.map(deed)),
+    lists.length > 0 && [html("h3", {}, "Lists"), barsNow(one)],
     me.rights.includes("rules") && [html("h3", {}, "Put the key on a list"), html("p", { class: "actions" },
       lists.map(({ name }) => button(name, () => act(() => callOnce("PUT", `${path}/lists/${name}`)))),
       lists.length === 0 && link("lists", {}, "Create a list first"))]);

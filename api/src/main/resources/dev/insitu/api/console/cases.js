@@ -1,18 +1,19 @@
 // The queue of cases, with the chosen one beside it.
 
 import { address, callOnce, get, isPassing, me } from "./api.js";
+import { offerToLiftBars } from "./bars.js";
 import { NOBODY, judge, showCase, statusOf } from "./case.js";
 import { commentBoxIn } from "./comment-box.js";
 import { button, byId, go, html, link, remember, show, span } from "./dom.js";
 import { exportAll } from "./export.js";
 import { amount, count, dateTime, percent, some } from "./format.js";
-import { fillForm, hasStrayMarks, onSubmit, paramsOf, readForm, submitEdits, warnOfStrayMarks } from "./forms.js";
+import { fillForm, hasStrayMarks, offerWithoutSeparators, onSubmit, paramsOf, readForm, submitEdits, warnOfStrayMarks } from "./forms.js";
 import { load, unload } from "./loading.js";
 import { announce } from "./notices.js";
 import { followPrecision, refreshPrecision } from "./precision.js";
 import { listenToKeys } from "./queue-keys.js";
 import { markRow, openBeside, severityOf } from "./records.js";
-import { closeAll, offerToLiftBars } from "./verdicts.js";
+import { closeAll } from "./verdicts.js";
 
 const PAGE = 50;
 const FIRST = "first";
@@ -117,13 +118,15 @@ function hasChanged(first, now) {
 }
 
 async function results(asked, before, isWanted, outdatedIf) {
-  const { cases, next } = await fetchPage(asked, before, isWanted);
+  const ahead = async () => (before === null ? [] : (await fetchPage(asked, null, isWanted)).cases.map(({ id }) => id));
+  const [{ cases, next }, wereAhead] = await Promise.all([fetchPage(asked, before, isWanted), ahead()]);
   if (!isWanted()) return false;
   inRows = new Map(cases.map((one) => [one.id, one]));
   seenTags = new Map(cases.map(({ id, etag }) => [id, etag]));
   tickedTags.clear();
   following = next;
-  outdatedIf(async () => hasChanged({ cases, next }, await fetchPage(asked, before, isWanted)));
+  outdatedIf(async () => hasChanged({ cases, next }, await fetchPage(asked, before, isWanted)) ||
+    (await ahead()).some((id) => !wereAhead.includes(id) && !inRows.has(id)));
   choose = (id) => {
     remember("cases", { ...asked, before, id });
     markRow(list, id);
@@ -144,6 +147,7 @@ async function results(asked, before, isWanted, outdatedIf) {
   const mayOpen = cases.length > 0 ? cases.every(({ status }) => status !== "open") : !hasStrayMarks(asked.key);
   return [list,
     html("p", { class: "links" },
+      cases.length === 0 && offerWithoutSeparators("cases", asked, "key"),
       before !== null && link("cases", asked, start),
       next !== undefined && link("cases", { ...asked, before: next }, onward)),
     Boolean(asked.key) && mayOpen && me.rights.includes("cases") && opener(asked.key)];

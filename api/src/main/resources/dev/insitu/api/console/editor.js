@@ -78,12 +78,12 @@ QUIET 10 MINUTES;`;
 
 function showList() {
   showVersions(name, listed(name));
-  const costs = presentCosts(rules);
+  const costs = presentCosts([...rules, ...allShadows()]);
   show(byId("rule-list"), [...rules, ...allShadows().filter((shadow) => !listed(shadow.name))].map((rule) => {
     const row = ruleRow(rule, address("#rules", { name: rule.name }),
       !rule.shadow && precisionOf(rule.name),
-      costs.get(rule.name) ?? sentEvents(rule),
-      !rule.shadow && shadowOf(rule.name) && "has a shadow",
+      costs.get(rule) ?? sentEvents(rule),
+      !rule.shadow && shadowOf(rule.name) && ["has a shadow", costs.get(shadowOf(rule.name))].filter(Boolean).join(", which "),
       drafts.get(rule.name) && "you have an unsaved draft");
     row.firstChild.ariaCurrent = rule.name === name || null;
     return row;
@@ -221,6 +221,7 @@ async function change(request, etag, identity) {
   const opened = name;
   if (changing.has(opened)) return;
   const tell = (rule, words, isFailure) => announce(link("rules", { name: rule }, `Rule ${target}`), words, isFailure);
+  let meetsNothing = false;
   changing.add(opened);
   showActions();
   show(byId("rule-conflict"));
@@ -237,6 +238,9 @@ async function change(request, etag, identity) {
   } catch (problem) {
     if (problem instanceof Error) reportError(problem);
     const conflict = problem.status === 412 && (await fetchRule(subject).then((theirs) => ({ theirs }), () => false));
+    // A shadow ends by itself once its text is in force.
+    meetsNothing = Boolean(conflict && !conflict.theirs && etag) && method === "PUT" && subject === shadowPath(target);
+    if (meetsNothing) return;
     if (!isInSight(opened)) tell(opened, `${isPassing(problem) ? "This was not confirmed" : "Nothing was changed"}: ${problem.detail}.`, true);
     else if (conflict) showConflict(request, conflict.theirs, () => change(request, conflict.theirs?.etag));
     else showProblem(problem, () => change(request, etag, isPassing(problem) ? identity : undefined));
@@ -245,6 +249,7 @@ async function change(request, etag, identity) {
     showActions();
     const trouble = [byId("rule-problem"), byId("rule-conflict")].filter((holder) => holder.hasChildNodes());
     if (isInSight(opened)) [byId("rule-outcome").parentNode, ...trouble].forEach((part) => part.scrollIntoView({ block: "nearest" }));
+    if (meetsNothing) change(request);
   }
 }
 
@@ -286,12 +291,12 @@ function remove() {
 }
 
 /** Puts a text in force that the cluster has already. */
-function putInForce(how, { version, text }, tags) {
+function putInForce(how, { version, text }) {
   const target = name;
   const path = address(`${pathOf(target)}/${how}`, { version });
   change({ method: "POST", subject: pathOf(target), path, target, force: "Replace it anyway", onDone(done) {
     const own = draftOf(target);
-    setDraft(target, { ...own, text: isUnsaved(own) ? own.text : text, base: text, etag: done.etag, ...tags });
+    setDraft(target, { ...own, text: isUnsaved(own) ? own.text : text, base: text, etag: done.etag });
     return `Version ${done.version} is saved.`;
   } }, draft?.etag);
 }
@@ -318,11 +323,13 @@ function stop(shadow) {
   } }, shadow.etag);
 }
 
-/** The shadow's card follows the cluster, so it may have come to show someone else's text. */
-function promote(shadow) {
+/** The shadow's card follows the cluster, so it may show someone else's text, or not yet the user's own. */
+async function promote(listedShadow) {
+  const shadow = listedShadow.etag === draft?.shadowTag ? listedShadow : await get(shadowPath(listedShadow.name)).catch(() => listedShadow);
+  if (name !== shadow.name) return;
   const newest = newestOf(shadow);
   const refusal = shadow.refused ? `Version ${shadow.refused.version} of the shadow was refused. ` : "";
-  const proceed = () => putInForce("promote", newest, { shadowTag: undefined });
+  const proceed = () => putInForce("promote", newest);
   if (shadow.etag !== draft?.shadowTag) {
     showConflict({ subject: shadowPath(name), target: name, force: "Promote this text" }, { base: newest.text }, proceed);
   } else if (confirm(`${refusal}Put version ${newest.version} of the shadow in force as ${name}? Its alerts will then reach the connectors.`)) {

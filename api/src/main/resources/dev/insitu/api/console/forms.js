@@ -20,6 +20,8 @@ const TEXT = { write: String, read: String };
 
 // What copying adds to a key: spaces, invisible marks, and the apostrophe of an export.
 const STRAY = /^[\s\p{Cf}]*'?|[\s\p{Cf}]+$/gu;
+// What people put between the digits of a number.
+const SEPARATORS = /[\s\p{Cf}]|(?<![\p{L}])[-()./](?![\p{L}])/gu;
 
 // A field can't hold every parameter: a local time is ambiguous when the clocks go back, and a text loses
 // its line breaks. So one that is left as it was filled gives the parameter that it was filled from.
@@ -73,6 +75,13 @@ export function warnOfStrayMarks(form, page, params, name) {
   form.append(html("p", { class: "stray bad", role: "alert" },
     `“${key}” begins or ends with a space, an apostrophe or an invisible mark, which makes it another key. `,
     link(page, { ...Object.fromEntries(params), [name]: bare }, `Look up “${bare}” instead`)));
+}
+
+/** For a key that has found nothing. */
+export function offerWithoutSeparators(page, asked, name) {
+  const compact = asked[name]?.replace(SEPARATORS, "");
+  return Boolean(compact) && compact !== asked[name] && !hasStrayMarks(asked[name]) &&
+    link(page, { ...asked, [name]: compact }, `Look up “${compact}” instead`);
 }
 
 /** Those of the parameters that the form has a field for. */

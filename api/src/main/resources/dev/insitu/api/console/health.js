@@ -1,8 +1,8 @@
 // The line at the top, which is green only while every site, machine and rule is known to be well.
 
-import { elsewhere } from "./account.js";
+import { elsewhere, signOut } from "./account.js";
 import { getStatus, whileSeen } from "./api.js";
-import { byId, html, show, span } from "./dom.js";
+import { button, byId, html, show, span } from "./dom.js";
 import { count } from "./format.js";
 import { onRules } from "./rules.js";
 import { showSites } from "./sites.js";
@@ -18,6 +18,7 @@ const MOST_LISTED = 50;
 
 let overview;
 let outage;
+let isRefused;
 // The machines that are not ready, or need attention. It is undefined while that is not known.
 let troubled;
 let late = [];
@@ -35,6 +36,7 @@ export function followHealth() {
     showHealth();
   }, (problem) => {
     outage = problem.detail ?? "no answer";
+    isRefused = problem.status === 401;
     showHealth();
   });
 
@@ -55,7 +57,7 @@ function showHealth() {
   showMachines(troubled ?? []);
   if (overview) showSites(overview.sites, troubled ?? [], !outage);
   showTeams(outage ? undefined : overview);
-  if (outage) return show(byId("health"), span("dot poor"), `Out of date: ${outage}`, elsewhere());
+  if (outage) return show(byId("health"), span("dot poor"), `Out of date: ${outage}`, isRefused ? [". ", button("Sign in again", signOut)] : elsewhere());
   if (!overview) return;
   const { sites } = overview;
   const heard = sites.filter((site) => site.reachable).length;

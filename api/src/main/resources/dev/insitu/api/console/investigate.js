@@ -5,14 +5,12 @@ import { statusOf } from "./case.js";
 import { button, byId, go, html, link, show, span } from "./dom.js";
 import { columnsOf, eventTable, scale, scoresOf, timeAxis, timeline, totalBars, widthOf } from "./events.js";
 import { count, dateTime, percent, some } from "./format.js";
-import { fillForm, hasStrayMarks, onSubmit, warnOfStrayMarks } from "./forms.js";
+import { fillForm, hasStrayMarks, offerWithoutSeparators, onSubmit, warnOfStrayMarks } from "./forms.js";
 import { load, unload } from "./loading.js";
 import { recordRow } from "./records.js";
 
 const PAGE = 500;
 const MOST_ALERTS = 10;
-// What people put between the digits of a number.
-const SEPARATORS = /[\s\p{Cf}]|(?<![\p{L}])[-()./](?![\p{L}])/gu;
 
 const form = byId("key-form");
 const card = byId("key-events");
@@ -44,6 +42,7 @@ export const investigatePage = {
       const [answers, { streams }] = await Promise.all([lookUp(keys, { value, since, until }, after, isWanted), get("v1/streams")]);
       const spellings = [...new Set([value, ...answers.map(({ found }) => found.key ?? value)])];
       const alerts = await alertsOf(spellings);
+      if (alerts.length === MOST_ALERTS) alerts.push(...(await lastOfOtherRules(answers, spellings, alerts)));
       if (!isWanted()) return [];
       showAlertsAndCases(spellings);
       showVerdicts(answers, params, alerts);
@@ -89,8 +88,14 @@ async function lookUp(keys, question, after, isWanted) {
   return answers;
 }
 
-async function alertsOf(spellings) {
-  const pages = await Promise.all(spellings.map((key) => get(address("v1/alerts/search", { key, limit: MOST_ALERTS }))));
+/** A busy rule's alerts hide those of the others. */
+async function lastOfOtherRules(answers, spellings, newest) {
+  const rules = answers.flatMap(({ found }) => found.rules).filter(({ name }) => !newest.some(({ rule }) => rule === name));
+  return (await Promise.all(rules.map(({ name }) => alertsOf(spellings, name)))).flat();
+}
+
+async function alertsOf(spellings, rule) {
+  const pages = await Promise.all(spellings.map((key) => get(address("v1/alerts/search", { key, rule, limit: MOST_ALERTS }))));
   const byOffset = new Map(pages.flatMap(({ records }) => records).map((record) => [record.offset, record]));
   return [...byOffset.values()].sort((one, other) => other.raised_at - one.raised_at || other.offset - one.offset).slice(0, MOST_ALERTS);
 }
@@ -115,7 +120,6 @@ function showVerdicts(answers, params, alerts) {
   const holder = byId("key-rules");
   const elsewhere = (changes, words) => link("investigate", { ...Object.fromEntries(params), ...changes }, words);
   const isEmpty = answers.every(({ found }) => found.events.length === 0);
-  const compact = params.get("value").replace(SEPARATORS, "");
   if (params.has("after")) return show(holder, html("p", { class: "note" }, "See the newest page."));
   if (isEmpty && hasStrayMarks(params.get("value"))) {
     return show(holder, html("p", { class: "note" }, "No event was found under this very spelling, so check it first."));
@@ -132,7 +136,7 @@ function showVerdicts(answers, params, alerts) {
     }),
     isEmpty && html("p", { class: "links" },
       (params.has("column") || params.has("rule")) && elsewhere({ stream: null, column: null, rule: null }, "Look under every rule's key"),
-      compact !== "" && compact !== params.get("value") && elsewhere({ value: compact }, `Look up “${compact}” instead`)));
+      offerWithoutSeparators("investigate", Object.fromEntries(params), "value")));
 }
 
 function findings({ stream, asked, found }, streams, after) {

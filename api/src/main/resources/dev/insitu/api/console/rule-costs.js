@@ -25,11 +25,11 @@ function rateOf(name) {
   return (1000 * risen) / (readings.at(-1).atMs - readings[0].atMs);
 }
 
-/** Gives the words for each of these rules, by its name. */
+/** Gives the words for each of these rules and shadows. */
 export function presentCosts(rules) {
   if (readings.length < 2) return new Map();
-  const rates = rules.map(({ name }) => [name, rateOf(name)]);
+  const rates = rules.map((rule) => [rule, rateOf(rule.shadow ? `${rule.name}~shadow` : rule.name)]);
   const most = Math.max(...rates.map(([, rate]) => rate));
-  return new Map(rates.map(([name, rate]) =>
-    [name, `now takes ${amount(rate)} ms of the coordinators' time a second${rate > 0 && rate === most && rules.length > 1 ? ", the most of all rules" : ""}`]));
+  return new Map(rates.map(([rule, rate]) =>
+    [rule, `now takes ${amount(rate)} ms of the coordinators' time a second${rate > 0 && rate === most && rules.length > 1 ? ", the most of all rules" : ""}`]));
 }

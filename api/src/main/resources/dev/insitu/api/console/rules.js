@@ -15,8 +15,6 @@ export const pathOf = (rule) => `v1/rules/${encodeURIComponent(rule)}`;
 /** The listener also learns whether the list is current. */
 export const onRules = (listener) => listeners.push(listener);
 
-export const listsThatRulesFill = () => rules.flatMap((rule) => rule.action?.list ?? []);
-
 export function followRules() {
   const tell = (current) => listeners.forEach((listener) => listener(rules, current));
   onRules(() => show(byId("rule-states"), rules.map((rule) => ruleRow(rule, address("#search", { rule: rule.name })))));

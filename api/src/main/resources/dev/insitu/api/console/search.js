@@ -5,7 +5,7 @@ import { byId, go, html, link, remember, show, span, svg } from "./dom.js";
 import { showEvidence } from "./evidence.js";
 import { exportAll } from "./export.js";
 import { amount, count, dateTime, duration } from "./format.js";
-import { fillForm, onSubmit, paramsOf, readForm, submitEdits, warnOfStrayMarks } from "./forms.js";
+import { fillForm, offerWithoutSeparators, onSubmit, paramsOf, readForm, submitEdits, warnOfStrayMarks } from "./forms.js";
 import { load, unload } from "./loading.js";
 import { markRow, recordRow } from "./records.js";
 import { onRules } from "./rules.js";
@@ -50,6 +50,7 @@ async function results(asked, before, chosen) {
     records.map((record) => recordRow(record, evidence, choose)));
   markRow(list, chosen);
   return [list, html("p", { class: "links" },
+    records.length === 0 && offerWithoutSeparators("search", asked, "key"),
     before !== null && link("search", asked, "Newest"),
     next !== undefined && link("search", { ...asked, before: next }, "Older"))];
 }

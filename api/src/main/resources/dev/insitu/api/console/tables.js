@@ -1,6 +1,6 @@
 // The tables: their rows, which sites have them, and the form that replaces one by a file.
 
-import { address, callOnce, get, getStatus, isPassing, patiently, whileSeen } from "./api.js";
+import { address, callOnce, get, getExactly, getStatus, isPassing, patiently, whileSeen } from "./api.js";
 import { go, html, link, show, span, table } from "./dom.js";
 import { count } from "./format.js";
 import { onSubmit } from "./forms.js";
@@ -23,6 +23,8 @@ const rows = html("div", { id: "table-rows" });
 const detail = html("section", { class: "card", hidden: "" }, findForm, rows, fileForm);
 
 let shown = new URLSearchParams();
+// By table, the notice of its last upload.
+const outcomes = new Map();
 
 export const tablesPage = {
   name: "tables",
@@ -53,10 +55,10 @@ async function refresh() {
 function showRows() {
   const [name, from, after] = ["table", "from", "after"].map((param) => shown.get(param));
   load(rows, async (isWanted, outdatedIf) => {
-    const page = await get(address(pathOf(name), { after, limit: PAGE }));
+    const page = await getExactly(address(pathOf(name), { after, limit: PAGE }));
     const found = !from ? page.rows
-      : await get(pathOf(name, from)).then(({ row }) => [row], (problem) => (problem.status === 404 ? [] : Promise.reject(problem)));
-    outdatedIf(async () => (await get(pathOf(name))).version !== page.version);
+      : await getExactly(pathOf(name, from)).then(({ row }) => [row], (problem) => (problem.status === 404 ? [] : Promise.reject(problem)));
+    outdatedIf(async () => (await get(pathOf(name))).version !== Number(page.version));
     const columns = [...new Set(found.flatMap(Object.keys))];
     return [
       html("pre", {}, page.text),
@@ -72,7 +74,8 @@ function showRows() {
 async function replace() {
   const [name, file] = [shown.get("table"), fileInput.files[0]];
   if (!confirm(`Replace all rows of ${name} by those of ${file.name}?`)) return;
-  const tell = (words, isFailure) => announce(link("tables", { table: name }, `Table ${name}`), words, isFailure);
+  const tell = (words, isFailure) => outcomes.set(name, announce(link("tables", { table: name }, `Table ${name}`), words, isFailure));
+  outcomes.get(name)?.remove();
   fileForm.inert = fileForm.ariaBusy = true;
   try {
     const { changed_at = 0 } = await patiently(() => get(pathOf(name)));

@@ -1,9 +1,6 @@
-// Changes of cases, and what follows from a verdict.
+// Changes of cases.
 
-import { call, callOnce, get, isPassing, me, newChange, patiently } from "./api.js";
-import { button, link } from "./dom.js";
-import { announce } from "./notices.js";
-import { listsThatRulesFill } from "./rules.js";
+import { call, isPassing, newChange, patiently } from "./api.js";
 
 const AT_ONCE = 6;
 
@@ -40,30 +37,4 @@ export async function closeAll(cases, status, onClosed) {
     }
   }));
   return left;
-}
-
-/** After a false alarm: one notice for each list that a rule or this case's `history` may have put the key on. */
-export async function offerToLiftBars(one, history = []) {
-  if (one.status !== "false_alarm") return;
-  const subject = () => link("case", { id: one.id }, `Case ${one.id} of ${one.key}`);
-  for (const list of new Set([...listsThatRulesFill(), ...history.flatMap((edit) => edit.list ?? [])])) {
-    const path = `v1/lists/${encodeURIComponent(list)}`;
-    try {
-      await patiently(() => get(`${path}/${encodeURIComponent(one.key)}`));
-    } catch (problem) {
-      if (isPassing(problem)) announce(subject(), `The key may still be on ${list}: ${problem.detail}.`, true);
-      continue;
-    }
-    const lift = button(`Take it off ${list}`, () => {
-      lift.disabled = true;
-      callOnce("PATCH", path, JSON.stringify({ remove: [one.key] })).then(
-        () => lift.parentNode.querySelector("span").replaceChildren(`The key is no longer on ${list}.`),
-        (problem) => {
-          lift.disabled = false;
-          announce(subject(), `The key may still be on ${list}: ${problem.detail}.`, true);
-        });
-    });
-    const mayLift = me.rights.includes("rules");
-    announce(subject(), `It was a false alarm, but the key is still on ${list}.${mayLift ? "" : " Ask somebody who may change lists."}`, false, mayLift && lift);
-  }
 }

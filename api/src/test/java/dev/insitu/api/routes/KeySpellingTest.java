@@ -32,6 +32,9 @@ class KeySpellingTest {
         "RIGHT(shop, 2)",
         "RIGHT(LEFT(shop, LENGTH(shop) - 1), 9)",
         "LEFT(shop, LENGTH(shop) - 1)",
+        "CASE WHEN LENGTH(shop) > 4 THEN LEFT(shop, 4) ELSE LEFT(shop, 2) END",
+        "CASE WHEN price > 0 THEN shop ELSE LEFT(shop, 2) END",
+        "COALESCE(E164(shop, 'HR'), SUBSTRING(shop, 2))",
         "LOWER(shop)",
         "LOWER(LEFT(shop, 3))",
         "LEFT(LOWER(shop), 3)"
@@ -62,6 +65,28 @@ class KeySpellingTest {
 
     assertThat(KeySpelling.of(rule.key(), "091 234 5678")).isEqualTo("+385912345678");
     assertThat(KeySpelling.of(rule.key(), "nobody")).isEqualTo("nobody");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "E164(shop, 'HR')",
+        "COALESCE(E164(shop, 'HR'), shop)",
+        "COALESCE(E164(TRIM(shop), 'HR'), 'unknown')",
+        "REPLACE(REPLACE(shop, ' ', ''), '-', '')"
+      })
+  void aNumberAsItsCallsSpellItIsFoundByAnyFilter(String partition) {
+    Rule rule = rule(partition);
+    for (String number : List.of("0911234567", "00385911234567", " 091 123-4567")) {
+      String key =
+          rule.keyOf(new Event(0, "s0", List.of(new Value.Text(number), new Value.Int(1))));
+
+      assertThat(KeySpelling.of(rule.key(), number)).isEqualTo(key);
+      assertThat(KeySpelling.of(rule.key(), key)).isEqualTo(key);
+      assertThat(KeySpelling.all(List.of(rule), null, number))
+          .isEqualTo(KeySpelling.all(List.of(rule), "r", number));
+    }
+    assertThat(KeySpelling.of(rule.key(), "unknown")).isEqualTo("unknown");
   }
 
   @Test

@@ -4,6 +4,7 @@ import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.MemberStatus;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * What operators are told of the standby, from one coordinator's heartbeats.
@@ -13,9 +14,16 @@ import java.util.List;
  * @param shards how many of them it holds
  * @param behindMs how far its slowest member is behind the active team, in steps of half a second
  * @param joining the members of those two teams that run, but have yet to take their shards
+ * @param lacksAVoter whether the alert log would stop with the active team
  */
 public record StandbyStatus(
-    State state, String active, String team, int shards, long behindMs, List<String> joining) {
+    State state,
+    String active,
+    String team,
+    int shards,
+    long behindMs,
+    List<String> joining,
+    boolean lacksAVoter) {
   public static final StandbyStatus OFF = new StandbyStatus(State.OFF, "", "", 0, 0, List.of());
 
   /** Only a warm standby is promoted while the active team lives. */
@@ -26,6 +34,11 @@ public record StandbyStatus(
     BEHIND,
     SHORT_HANDED,
     WARM
+  }
+
+  public StandbyStatus(
+      State state, String active, String team, int shards, long behindMs, List<String> joining) {
+    this(state, active, team, shards, behindMs, joining, false);
   }
 
   static StandbyStatus of(
@@ -53,7 +66,8 @@ public record StandbyStatus(
             .filter(member -> isJoining(member, topology, locations))
             .map(MemberStatus::node)
             .filter(it -> List.of(position, elector.active()).contains(Topology.indexOf(teams, it)))
-            .toList());
+            .toList(),
+        !outlivesActiveTeam(topology, heard, elector.active()));
   }
 
   private static boolean isJoining(
@@ -70,6 +84,23 @@ public record StandbyStatus(
     return (team.shareOf(member.node()) & team.held() & ~member.holding().shards()) != Shards.NONE;
   }
 
+  /** Whether the log has a majority without one more voter of the active team, if it ever has. */
+  private static boolean outlivesActiveTeam(
+      Topology topology, List<List<MemberStatus>> heard, int active) {
+    List<String> voters = topology.voters();
+    List<String> fit =
+        heard.stream()
+            .flatMap(List::stream)
+            .filter(MemberStatus::fit)
+            .map(MemberStatus::node)
+            .toList();
+    long down = voters.stream().filter(voter -> !fit.contains(voter)).count();
+    boolean activeVotes =
+        voters.stream()
+            .anyMatch(it -> fit.contains(it) && Topology.indexOf(topology.teams(), it) == active);
+    return down == 0 || 2 * (voters.size() - down - (activeVotes ? 1 : 0)) > voters.size();
+  }
+
   private static State stateOf(Location standby, boolean isReady) {
     if (isReady) {
       return State.WARM;
@@ -79,8 +110,19 @@ public record StandbyStatus(
     return standby.isWarm() ? State.SHORT_HANDED : State.BEHIND;
   }
 
+  /** Whether the work can move to it without a load, while the active team lives. */
   public boolean isWarm() {
     return state == State.WARM;
+  }
+
+  /** What operators go by before they stop an active coordinator. */
+  public boolean wouldTakeOver() {
+    return isWarm() && !lacksAVoter;
+  }
+
+  /** The state as the API names it. */
+  public String word() {
+    return (isWarm() && lacksAVoter ? State.SHORT_HANDED : state).name().toLowerCase(Locale.ROOT);
   }
 
   /** The state in a sentence, without a capital or a full stop. */
@@ -95,7 +137,12 @@ public record StandbyStatus(
           "the standby at %s is not warm, as it is %,d ms behind".formatted(team, behindMs);
       case SHORT_HANDED ->
           "the standby at %s can't take over, as too many coordinators are down".formatted(team);
-      case WARM -> "the standby at %s is warm, and %,d ms behind".formatted(team, behindMs);
+      case WARM ->
+          lacksAVoter
+              ? ("the standby at %s could not take over from a stopped team, as a voter of the alert log is"
+                      + " down or has yet to catch up")
+                  .formatted(team)
+              : "the standby at %s is warm, and %,d ms behind".formatted(team, behindMs);
     };
   }
 }

@@ -323,6 +323,23 @@ class PromotionTest {
     assertThat(teams.tracker("a0").standby().state()).isEqualTo(State.SHORT_HANDED);
   }
 
+  @ParameterizedTest
+  @CsvSource({"3, 1, c0, false", "3, 3, c0, false", "3, 3, c1, true", "5, 1, d0, true"})
+  void aStandbyWouldTakeOverOnlyIfTheLogOutlivesTheActiveTeam(
+      int count, int size, String victim, boolean would) {
+    teams = new Teams(count, size, true);
+    teams.kill(victim);
+    teams.pass(Timeouts.LONG_OUTAGE_MS);
+    for (String asked : List.of("a0", "b0")) {
+      assertThat(teams.tracker(asked).standby().word()).isEqualTo(would ? "warm" : "short_handed");
+      assertThat(teams.tracker(asked).standby().isWarm()).isTrue();
+    }
+
+    teams.start(victim);
+    teams.pass(Timeouts.LONG_OUTAGE_MS);
+    assertThat(teams.tracker("a0").standby().wouldTakeOver()).isTrue();
+  }
+
   @Test
   void aStandbyThatNeverGetsWarmIsReplaced() {
     teams.starved.addAll(List.of("b0", "b1", "b2"));

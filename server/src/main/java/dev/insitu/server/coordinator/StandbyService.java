@@ -45,7 +45,7 @@ final class StandbyService implements StandbyApi {
     metrics.gauge(
         "insitu_standby_warm",
         "1 if a standby team could take over without loading a key",
-        () -> status().isWarm() ? 1 : 0);
+        () -> status().wouldTakeOver() ? 1 : 0);
     metrics.gauge(
         "insitu_standby_shards", "The shards that the standby team holds", () -> status().shards());
     metrics.gauge(
@@ -57,7 +57,7 @@ final class StandbyService implements StandbyApi {
   /** For the core thread. */
   void logChange() {
     StandbyStatus now = status();
-    if (now.state() != logged.state()
+    if (!now.word().equals(logged.word())
         || !now.team().equals(logged.team())
         || now.shards() < logged.shards()) {
       logged = now;
