@@ -608,6 +608,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Zero bytes held up a followed file](zeros-in-a-followed-file.md)
 
 **Still wholly open**
+- [A file's new column is lost at a cut-off site](new-column-of-a-file-during-a-cut.md)
 - [Open bugs in which two histories look alike](losses-that-look-like-restarts.md)
 - [An alert counted on one that the log refused](refused-forerunner.md)
 - [Two gaps where nothing had expired](gaps-for-nothing.md)

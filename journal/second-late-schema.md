@@ -6,6 +6,6 @@
 
 **Fix.** Each id has its own. At an unknown one, the source asks for up to 1,000 of the next records' ids too, so that their times run together.
 
-**Cost.** Rubbish costs at least 3 s for each fetch with new ids, where it cost that once.
+**Cost.** Rubbish costs at least 3 s for each fetch with new ids, where it cost that once, and two questions for each id. Our first fix forgot a denial after a minute. A tester (a model) showed that asking a distant registry for 1,000 ids takes longer, so that the source never went on. It is now a day.
 
 **Test.** `TypedRecordsTest.eachIdHasItsOwnTimeAndThoseOfRubbishRunTogether`.

@@ -89,6 +89,20 @@ class ChangedInPlaceTest extends SendFixture {
     assertThat(site.numbers()).doesNotHaveDuplicates();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1\n2\n3\n", "9\n0\n1\n2\n3\n"})
+  void soItIsIfARowAtItsTopGoesOrComes(String rows) throws Exception {
+    Path file = append("a.csv", "n\n0\n1\n2\n3\n");
+    watch(NEVER_SECONDS);
+    assertSaved(4);
+    stopWatching();
+    Files.writeString(file, "n\n" + rows);
+    watch(NEVER_SECONDS);
+
+    assertSaved(4);
+    assertThat(rejects.resolve("a.csv.refused.txt")).content().contains("has changed");
+  }
+
   @Test
   void aBlockThatIsNotWrittenYetJoinsNoRows() throws Exception {
     String rest = (site.nowMs + ",x,1\n").repeat(100) + site.nowMs + ",x";

@@ -53,6 +53,9 @@ final class ModelSite implements AutoCloseable {
   /** As on a slow line, a larger batch gets no answer. */
   volatile int mostBytesInTime = Integer.MAX_VALUE;
 
+  /** Their addresses, each after a comma. */
+  volatile String otherMembers = "";
+
   volatile String streamName = "calls";
 
   /** It begins to lose its answers once it has so many events. */
@@ -78,7 +81,7 @@ final class ModelSite implements AutoCloseable {
   }
 
   Run send(Object... arguments) {
-    String url = "http://localhost:" + server.getAddress().getPort();
+    String url = "http://localhost:" + server.getAddress().getPort() + otherMembers;
     return Run.insitu(
         Stream.concat(Stream.of("send", "--url", url, "--token-file", token), Stream.of(arguments))
             .toArray());

@@ -54,6 +54,7 @@ class QueueTest {
             + RULE.formatted("slight", 1, "SEVERITY LOW")
             + RULE.formatted("many", 1, "")
             + RULE.formatted("bulk", 1, "")
+            + RULE.formatted("paged", 1, "")
             + RULE.formatted("typed", 1, "")
             + RULE.formatted("strayed", 1, "")
             + RULE.formatted("skimmed", 1, "")
@@ -176,6 +177,21 @@ class QueueTest {
         .hasText(new String[] {"open", "fraud", "fraud", "open"});
   }
 
+  @Test
+  void soDoesOneThatIsTypedWhileThePageTurns() throws Exception {
+    pay(
+        IntStream.range(0, 51)
+            .mapToObj(i -> "p%d,paged,0.%d".formatted(i, 900 - i))
+            .toArray(String[]::new));
+    open("cases?rule=paged&id=" + caseOf("p49").get("id"));
+    assertThat(page.locator("#cases .key")).hasCount(50);
+    assertThat(page.locator("#found-case:not([aria-busy]) h2 .key")).hasText("p49");
+
+    typeANoteAcross("**/v1/queue?*before=*", () -> page.keyboard().press("f"));
+    assertThat(page.locator("#found-case h2 .key")).hasText("p50");
+    assertThat(caseOf("p50").get("status").asText()).isEqualTo("open");
+  }
+
   /** Types half of it while the calls that the deed causes are held up, and the rest afterwards. */
   private void typeANoteAcross(String calls, Runnable deed) {
     List<Route> held = holdUp(calls);
@@ -258,6 +274,7 @@ class QueueTest {
     page.fill("#one-case textarea", "a whole one");
     page.click("#one-case button:text-is('Comment')");
     assertThat(page.locator("#one-case blockquote")).hasText("a whole one");
+    assertThat(page.locator("#one-case textarea")).isEmpty();
     first.close();
 
     page.reload();

@@ -2,6 +2,8 @@ package dev.insitu.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.net.InetAddress;
+import java.net.ServerSocket;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
@@ -13,6 +15,10 @@ class SlowWritersAndLinesTest extends SendFixture {
   @Tag("slow")
   void batchesShrinkUntilTheirLineCarriesThemInTime() throws Exception {
     site.mostBytesInTime = 150_000;
+    try (ServerSocket dead = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      // So many that the last try of a call is at one of them.
+      site.otherMembers = (",http://localhost:" + dead.getLocalPort()).repeat(12);
+    }
 
     assertThat(site.send(append("a.csv", HEADER + rows(0, 5_000))).exitCode()).isZero();
     assertThat(site.numbers()).isEqualTo(upTo(5_000));

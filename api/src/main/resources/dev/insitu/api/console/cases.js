@@ -3,7 +3,7 @@
 import { address, callOnce, get, isPassing, me } from "./api.js";
 import { offerToLiftBars } from "./bars.js";
 import { NOBODY, judge, showCase, statusOf } from "./case.js";
-import { commentBoxIn } from "./comment-box.js";
+import { beginComment, releaseCommentBox } from "./comment-box.js";
 import { button, byId, go, html, link, remember, show, span } from "./dom.js";
 import { exportAll } from "./export.js";
 import { amount, count, dateTime, percent, some } from "./format.js";
@@ -46,7 +46,7 @@ const QUEUE = {
     return Boolean(row) || following !== undefined;
   },
   toggle: () => byId("cases").querySelector("li:has([aria-current]) input")?.click(),
-  comment: () => commentBoxIn(beside)?.focus(),
+  comment: () => me.rights.includes("cases") && beginComment(beside),
   /** It stays with a case that the analyst has begun to write about meanwhile. */
   async close(status) {
     const { id } = beside.dataset;
@@ -81,10 +81,13 @@ export const casesPage = {
     show(byId("cases-export-state"));
     show(byId("cases-problem"));
     load(byId("cases"), (...loading) => results(filters, params.get("before"), ...loading)).then(() => {
-      if (params.get("id") === FIRST && !beside.dataset.id) QUEUE.move(1);
+      if (params.get("id") === FIRST && !beside.dataset.id && !QUEUE.move(1) && !byId("cases").ariaBusy) unload(beside);
     });
     delete beside.dataset.id;
-    if ([null, FIRST].includes(params.get("id"))) unload(beside);
+    releaseCommentBox(beside);
+    if (!params.has("id")) unload(beside);
+    // The card stays busy until the page has its first case, and takes a comment for that meanwhile.
+    else if (params.get("id") === FIRST) load(beside, () => new Promise(() => {}));
     else if (beside.checkVisibility()) showCase(beside, params.get("id"), updateRow);
     else location.replace(address("#case", { id: params.get("id") }));
   },

@@ -38,7 +38,9 @@ export async function load(holder, task) {
  */
 export function setBusy(part, isBusy) {
   part.ariaBusy = isBusy || null;
-  for (const frozen of part.closest("[data-keeps-fields]") ? part.querySelectorAll("a, button") : [part]) frozen.inert = isBusy;
+  const keepsFields = Boolean(part.closest("[data-keeps-fields]"));
+  part.inert = isBusy && !keepsFields;
+  if (keepsFields) for (const control of part.querySelectorAll("a, button")) control.inert = isBusy;
 }
 
 function handOverTyping(field, heir) {

@@ -72,6 +72,16 @@ public final class Nodes {
     }
   }
 
+  /** All nodes have been tried. */
+  public static final class NoneServes extends IOException {
+    public final boolean anyTimedOut;
+
+    NoneServes(String message, IOException last, boolean anyTimedOut) {
+      super(message, last);
+      this.anyTimedOut = anyTimedOut;
+    }
+  }
+
   /** Gives the token to show now. */
   interface Bearer {
     String token() throws IOException;
@@ -231,6 +241,7 @@ public final class Nodes {
 
   public <T> T inTurn(Attempt<T> call) throws IOException, InterruptedException {
     long startNanos = System.nanoTime();
+    boolean anyTimedOut = false;
     for (int attempt = 1; ; attempt++) {
       String url = urls.get(preferred);
       try {
@@ -239,11 +250,12 @@ public final class Nodes {
         if (failure instanceof Overloaded overloaded && overloaded.maxEvents > 0) {
           throw overloaded;
         }
+        anyTimedOut |= failure instanceof HttpTimeoutException;
         preferNext();
         if (attempt >= urls.size() && System.nanoTime() - startNanos > GIVE_UP.toNanos()) {
           String reason = failure.getMessage() == null ? "can't connect" : failure.getMessage();
-          throw new IOException(
-              "no node serves; the last was %s: %s".formatted(url, reason), failure);
+          throw new NoneServes(
+              "no node serves; the last was %s: %s".formatted(url, reason), failure, anyTimedOut);
         }
         Thread.sleep(RETRY_PAUSE_MS);
       }

@@ -1,7 +1,7 @@
 package dev.insitu.cli.events;
 
+import dev.insitu.cli.client.Nodes;
 import java.io.IOException;
-import java.net.http.HttpTimeoutException;
 import java.time.Duration;
 import java.util.List;
 
@@ -37,7 +37,8 @@ final class BatchLimit {
 
   /** Whether smaller batches might get through where this one did not. */
   static boolean mayBeTooLarge(List<Row> batch, IOException failure) {
-    return failure.getCause() instanceof HttpTimeoutException
+    return failure instanceof Nodes.NoneServes all
+        && all.anyTimedOut
         && batch.size() > 1
         && sizeOf(batch) > LEAST_CHARACTERS;
   }

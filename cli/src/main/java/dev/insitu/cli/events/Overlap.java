@@ -5,7 +5,9 @@ import dev.insitu.ingest.file.Lines;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** How far a file has the same lines as the one that a bookmark was made for. */
 final class Overlap {
@@ -64,25 +66,40 @@ final class Overlap {
     }
   }
 
-  /** Whether most lines from the bookmark's first good row on are still in their places. */
+  /**
+   * Whether the file has most of the bookmark's first rows. One that was there several times may be
+   * in any new log too, so it counts only on its old line.
+   */
   boolean keepsMostRows(EventFile top) throws IOException {
     if (bookmark.startLine() == 0) {
       return false;
     }
-    long from = bookmark.startLine() - 1;
-    long until = Math.min(bookmark.loggedLines(), from + COMPARED_ROWS);
+    int from = (int) Math.min(bookmark.startLine() - 1, COMPARED_ROWS);
+    int until = (int) Math.min(bookmark.loggedLines(), from + COMPARED_ROWS);
     Lines text = top.linesFromHeader();
-    text.skipTo(top.titleLines() + from);
-    long kept = 0;
-    for (long line = from; line < until; line++) {
-      String present = text.nextSoundText();
-      if (present == null) {
-        break;
-      }
-      long difference = log.fingerprintOf(line) ^ Fingerprints.of(present);
-      kept += difference == 0 || ~difference == 0 ? 1 : 0;
+    List<Long> present = new ArrayList<>();
+    for (String line;
+        present.size() < until + COMPARED_ROWS && (line = text.nextSoundText()) != null; ) {
+      present.add(unmarked(Fingerprints.of(line)));
     }
+    List<Long> read = new ArrayList<>();
+    for (int line = 0; line < until; line++) {
+      read.add(unmarked(log.fingerprintOf(line)));
+    }
+    long kept =
+        IntStream.range(from, until)
+            .filter(
+                line ->
+                    (line < present.size() && present.get(line).equals(read.get(line)))
+                        || (Collections.frequency(read, read.get(line)) == 1
+                            && present.contains(read.get(line))))
+            .count();
     return 2 * kept > Math.max(0, until - from);
+  }
+
+  /** The same whether or not the line was set aside. */
+  private static long unmarked(long fingerprint) {
+    return Math.max(fingerprint, ~fingerprint);
   }
 
   private void compare(long fingerprint) throws IOException {

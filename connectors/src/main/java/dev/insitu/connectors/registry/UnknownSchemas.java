@@ -7,7 +7,10 @@ import java.util.Map;
 /** For how long the registry has denied each id. A copy of it may not have a new schema yet. */
 final class UnknownSchemas {
   private static final long PATIENCE_NANOS = Duration.ofSeconds(3).toNanos();
-  private static final long FORGOTTEN_NANOS = Duration.ofMinutes(1).toNanos();
+
+  /** Far longer than it takes to ask a distant registry for all ids of a fetch. */
+  private static final long FORGOTTEN_NANOS = Duration.ofDays(1).toNanos();
+
   private static final int MOST_IDS = 10 * SchemaRegistry.MOST_ASKED_AHEAD;
 
   private record Denial(long firstNanos, long lastNanos) {}
