@@ -39,6 +39,7 @@ One file for each key decision: the problem, the options with their numbers, and
 **Keeping data**
 - [The replication library](replication-library.md), [the layer on Ratis before it](replication-on-ratis.md), [the libraries' bugs](library-bugs/README.md) and [the vote gate](vote-gate.md).
 - [The alert log on disk](alert-store.md), and [how it shares itself in a flood](alert-floods.md).
+- [How a snapshot is fetched](fetching-a-snapshot.md), and [finding a coordinator whose records differ](comparing-records.md).
 - [What goes into a site's log](the-sites-log.md), and [how it saves each record once](record-identity.md).
 - [Records that come hours late](late-records.md): where their events and ids lie, and how a lateness changes.
 - [Streams in the log, and a log that goes back in time](streams-and-restored-logs.md).
@@ -133,6 +134,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The copy to Kafka skipped records after the coordinators had run once without their volumes](kafka-copy-skips-records.md)
 
 **Missed, double or wrong answers**
+- [A snapshot between two writes made a coordinator's log differ for good](premise-on-the-heap.md)
+- [An alert whose command threw was lost without a gap](alert-whose-command-throws.md)
 - [A site that had missed a raise of the lateness gave false alerts and silent misses](missed-raise-of-a-lateness.md)
 - [Gaps where nothing was lost, and ids that stayed, after a lower lateness](dating-under-a-changed-lateness.md)
 - [A lateness below a rule's `SETTLE`, and restores of a lateness](lateness-below-a-settle.md)
@@ -287,6 +290,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [What a stolen member can always do to its own site](what-a-lying-leader-can-do.md)
 
 **Stalls**
+- [A voter never caught up with a large store](fetching-a-snapshot.md)
 - [Pushed keys filled a site's heap, and no leader finished its report](report-that-no-leader-finishes.md)
 - [A leader with a small heap stalled a rule, although the other members had room](full-leader-stalls-a-rule.md)
 - [Two backlogs at once stalled a coordinator with a small heap, or ended it](two-backlogs-stall-a-small-heap.md)
