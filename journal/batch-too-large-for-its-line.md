@@ -8,6 +8,6 @@
 
 Our first fix looked only at the last try, which a tester (a model) defeated with a dead member.
 
-**Cost.** Up to 24 s for each step. Rows of a try that timed out but was saved are reported as repeats.
+**Cost.** Up to 24 s for each step. A try that timed out may be saved all the same. The tester saw its rows reported as repeats, so the sender now asks for its count.
 
 **Test.** `SlowWritersAndLinesTest.batchesShrinkUntilTheirLineCarriesThemInTime`.

@@ -50,7 +50,7 @@ final class ModelSite implements AutoCloseable {
 
   private final Map<String, byte[]> heldUp = new HashMap<>();
 
-  /** As on a slow line, a larger batch gets no answer. */
+  /** As on a slow line, a larger batch is saved too late for its answer. */
   volatile int mostBytesInTime = Integer.MAX_VALUE;
 
   /** Their addresses, each after a comma. */
@@ -120,7 +120,10 @@ final class ModelSite implements AutoCloseable {
   private synchronized void answer(HttpExchange exchange) throws IOException {
     String length = exchange.getRequestHeaders().getFirst("Content-Length");
     if (length != null && Integer.parseInt(length) > mostBytesInTime) {
-      exchange.getRequestBody().readAllBytes();
+      save(
+          exchange.getRequestHeaders().getFirst("Idempotency-Key"),
+          exchange.getRequestBody().readAllBytes(),
+          false);
       return;
     }
     Map<String, Object> answer =

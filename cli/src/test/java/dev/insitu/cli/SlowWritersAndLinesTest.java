@@ -20,7 +20,9 @@ class SlowWritersAndLinesTest extends SendFixture {
       site.otherMembers = (",http://localhost:" + dead.getLocalPort()).repeat(12);
     }
 
-    assertThat(site.send(append("a.csv", HEADER + rows(0, 5_000))).exitCode()).isZero();
+    Run run = site.send("--json", append("a.csv", HEADER + rows(0, 5_000)));
+    assertThat(run.exitCode()).isZero();
+    assertThat(run.json().at("/saved/s0").asInt()).isEqualTo(5_000);
     assertThat(site.numbers()).isEqualTo(upTo(5_000));
   }
 

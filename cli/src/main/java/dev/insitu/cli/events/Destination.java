@@ -23,6 +23,11 @@ final class Destination {
   /** The most rows that the site takes at once. */
   private int mostRows = Integer.MAX_VALUE;
 
+  /** The keys of batches that timed out, and how many of their rows proved to be saved anyway. */
+  private final List<String> unansweredKeys = new ArrayList<>();
+
+  private long savedUnanswered;
+
   Destination(Sites sites, String site, String header, Shipment.Listener listener) {
     this.sites = sites;
     this.site = site;
@@ -112,16 +117,23 @@ final class Destination {
         throw failure;
       }
       sites.confirm(site);
+      unansweredKeys.add(key);
       sites.limitOf(site).onTooLarge(batch);
       return Optional.empty();
     }
   }
 
-  private void report(List<Row> batch, JsonNode receipt) throws IOException {
+  private void report(List<Row> batch, JsonNode receipt) throws IOException, InterruptedException {
+    long repeats = receipt.path("repeats").asLong();
+    while (repeats > savedUnanswered && !unansweredKeys.isEmpty()) {
+      savedUnanswered += sites.savedUnder(site, unansweredKeys.remove(0));
+    }
+    long ownRepeats = Math.min(repeats, savedUnanswered);
+    savedUnanswered -= ownRepeats;
     listener.onSaved(
         receipt.get("site").asText(),
-        receipt.get("count").asLong(),
-        receipt.path("repeats").asLong());
+        receipt.get("count").asLong() + ownRepeats,
+        repeats - ownRepeats);
     JsonNode rejected = receipt.path("rejected");
     List<Long> lines = rejected.isEmpty() ? List.of() : Refusal.linesOf(batch);
     for (JsonNode entry : rejected) {

@@ -86,15 +86,17 @@ final class Overlap {
     for (int line = 0; line < until; line++) {
       read.add(unmarked(log.fingerprintOf(line)));
     }
+    long blank = unmarked(Fingerprints.of(""));
+    int[] rows = IntStream.range(from, until).filter(line -> read.get(line) != blank).toArray();
     long kept =
-        IntStream.range(from, until)
+        IntStream.of(rows)
             .filter(
                 line ->
                     (line < present.size() && present.get(line).equals(read.get(line)))
                         || (Collections.frequency(read, read.get(line)) == 1
                             && present.contains(read.get(line))))
             .count();
-    return 2 * kept > Math.max(0, until - from);
+    return 2 * kept > rows.length;
   }
 
   /** The same whether or not the line was set aside. */

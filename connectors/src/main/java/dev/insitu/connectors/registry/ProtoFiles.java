@@ -1,6 +1,7 @@
 package dev.insitu.connectors.registry;
 
 import com.google.protobuf.AnyProto;
+import com.google.protobuf.DescriptorProtos;
 import com.google.protobuf.DescriptorProtos.DescriptorProto;
 import com.google.protobuf.DescriptorProtos.EnumDescriptorProto;
 import com.google.protobuf.DescriptorProtos.FieldDescriptorProto;
@@ -10,6 +11,7 @@ import com.google.protobuf.Descriptors.FileDescriptor;
 import com.google.protobuf.DurationProto;
 import com.google.protobuf.StructProto;
 import com.google.protobuf.TimestampProto;
+import com.google.protobuf.TypeProto;
 import com.google.protobuf.WrappersProto;
 import com.google.type.CalendarPeriodProto;
 import com.google.type.DateProto;
@@ -47,6 +49,8 @@ final class ProtoFiles {
           WrappersProto.getDescriptor(),
           StructProto.getDescriptor(),
           AnyProto.getDescriptor(),
+          TypeProto.getDescriptor(),
+          DescriptorProtos.getDescriptor(),
           CalendarPeriodProto.getDescriptor(),
           DayOfWeekProto.getDescriptor(),
           MonthProto.getDescriptor(),
