@@ -153,6 +153,11 @@ final class ListTransfer {
       if (update == null) {
         return null;
       }
+      if (update.hasEdits()
+          && !update.getEdits().getComplete()
+          && lists.level().allows(FeatureLevel.V16)) {
+        update.getEditsBuilder().setProvisional(true);
+      }
       int bytes =
           update.getPiece().getChanges().size()
               + update.getEdits().getChanges().size()

@@ -1,27 +1,31 @@
 package dev.insitu.site.list;
 
+import static dev.insitu.site.list.ExpiryTable.LASTING;
+import static dev.insitu.site.list.ExpiryTable.timeOf;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ChangeReader;
+import dev.insitu.protocol.proto.ListEdits;
 import dev.insitu.protocol.proto.ListExpiries;
 import dev.insitu.protocol.proto.ListPiece;
-import dev.insitu.site.archive.SortedStore.Write;
-import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * When the entries of one list expire. The coordinators remove them, so a site needs these only
  * while it hears nothing of that, and to give them back to coordinators that have lost their log.
+ *
+ * <p>They belong to the version in use, so those of a transfer count only once that is complete.
  */
 final class Expiries {
   /**
@@ -30,103 +34,89 @@ final class Expiries {
    */
   private static final int MOST_TO_LAPSE = 100_000;
 
-  /** The next instant at which entries expire is sought so far ahead. */
-  private static final long AHEAD_MS = 60_000;
+  private enum Source {
+    /** A piece of a copy. An edit prevails over it, as it may have been made before that. */
+    COPY,
+    EDIT,
+    /** An edit of a transfer that is not complete. */
+    PROVISIONAL_EDIT
+  }
 
-  private static final long LASTING = Long.MAX_VALUE;
-
-  /**
-   * Those of a copy, and what has changed since it began. The table has each entry's expiry, and
-   * whether that was edited. Beside it lies a count for each instant that is still to come.
-   */
+  /** Those of a copy or an upload, and what has changed since it began. */
   private final class Generation {
-    final EntryTable table = new EntryTable(space);
+    /** With the provisional edits. A row is marked if it is from an edit. */
+    final ExpiryTable latest = new ExpiryTable(space);
+
+    /**
+     * What the provisional edits have replaced, so that completing a transfer takes no time. A row
+     * is marked unless there was none, in which case the copy may yet bring it.
+     */
+    ExpiryTable replaced = new ExpiryTable(space);
 
     /** How many expire, at most. One that is both copied and edited counts twice. */
     long expiring;
 
-    // So many entries expire by passedMs, and none of those after lastDueMs. No other expires
-    // before nextDueMs.
-    long due;
-    long passedMs = Time.MIN_TIME;
-    long lastDueMs = Time.MIN_TIME;
-    long nextDueMs = Time.MAX_TIME;
+    long provisionallyExpiring;
 
-    /** It is null unless it has been asked for since the entries that are due have changed. */
+    /** It is null unless it has been asked for since the version's expiries last changed. */
     @Nullable Lapse lapse;
 
-    /** An edit prevails over a piece of the copy, which may have been made before it. */
-    void put(Map<String, Long> expiries, boolean areEdits) {
-      List<Change> rows = new ArrayList<>();
-      Map<Long, Long> counts = new HashMap<>();
+    void put(Map<String, Long> expiries, Source source) {
+      long before = expiring;
       expiries.forEach(
           (text, atMs) -> {
-            byte[] entry = text.getBytes(UTF_8);
-            Change old = find(entry);
-            long oldMs = old == null ? LASTING : timeOf(old);
-            expiring += atMs == LASTING ? 0 : 1;
-            expiring -= areEdits && old != null && old.present() && oldMs != LASTING ? 1 : 0;
-            if (areEdits ? atMs != LASTING || old != null || this == copying : old == null) {
-              rows.add(new Change(entry, areEdits, bytesOf(atMs)));
-              count(oldMs, -1, counts);
-              count(atMs, 1, counts);
+            if (source == Source.COPY) {
+              putCopied(text.getBytes(UTF_8), atMs);
+            } else {
+              putEdited(text.getBytes(UTF_8), atMs, source == Source.PROVISIONAL_EDIT);
             }
           });
-      table.write(rows);
-      store(counts);
+      latest.write();
+      replaced.write();
+      provisionallyExpiring += source == Source.PROVISIONAL_EDIT ? expiring - before : 0;
+      lapse = source == Source.PROVISIONAL_EDIT ? lapse : null;
     }
 
-    @Nullable Change find(byte[] entry) {
-      return table.find(entry, entry.length, EntryHash.of(entry, entry.length), table.writes());
-    }
-
-    private void count(long atMs, long added, Map<Long, Long> counts) {
-      if (atMs <= passedMs) {
-        due += added;
-        lastDueMs = due == 0 ? Time.MIN_TIME : Math.max(lastDueMs, atMs);
-        lapse = null;
-      } else if (atMs != LASTING) {
-        counts.merge(atMs, added, Long::sum);
-        nextDueMs = Math.min(nextDueMs, atMs);
+    private void putCopied(byte[] entry, long atMs) {
+      expiring++;
+      Change earlier = replaced.find(entry);
+      if (earlier != null && !earlier.present()) {
+        replaced.put(entry, true, atMs, LASTING);
+      } else if (latest.find(entry) == null) {
+        latest.put(entry, false, atMs, LASTING);
       }
     }
 
-    private void store(Map<Long, Long> counts) {
-      List<Write> rows = new ArrayList<>();
-      counts.forEach(
-          (atMs, added) -> {
-            byte[] key = table.ownersKey(atMs);
-            byte[] old = space.store.get(key);
-            long count = added + (old == null ? 0 : ByteBuffer.wrap(old).getLong());
-            rows.add(count == 0 ? Write.delete(key) : Write.put(key, bytesOf(count)));
-          });
-      if (!rows.isEmpty()) {
-        space.store.write(rows);
+    private void putEdited(byte[] entry, long atMs, boolean isProvisional) {
+      Change old = latest.find(entry);
+      expiring += atMs == LASTING ? 0 : 1;
+      expiring -= old != null && old.present() && timeOf(old) != LASTING ? 1 : 0;
+      if (atMs != LASTING || old != null || this == copying) {
+        latest.put(entry, true, atMs, timeOf(old));
+        if (isProvisional && replaced.find(entry) == null) {
+          replaced.put(entry, old != null, timeOf(old), LASTING);
+        }
       }
+    }
+
+    /** The provisional edits count from now on. */
+    void settle() {
+      replaced = replaced.table.size() == 0 ? replaced : new ExpiryTable(space);
+      provisionallyExpiring = 0;
+    }
+
+    long expiryOf(byte[] entry) {
+      Change earlier = replaced.find(entry);
+      return timeOf(earlier != null ? earlier : latest.find(entry));
     }
 
     @Nullable Lapse lapseBy(long timeMs) {
-      if (timeMs >= nextDueMs) {
-        byte[] from = table.ownersKey(nextDueMs);
-        nextDueMs = timeMs + AHEAD_MS;
-        space.store.scan(
-            from,
-            table.ownersKey(nextDueMs),
-            (key, count) -> {
-              long atMs = EntryTable.numberInOwnersKey(key);
-              if (atMs <= timeMs) {
-                due += ByteBuffer.wrap(count).getLong();
-                lastDueMs = atMs;
-                lapse = null;
-              } else {
-                nextDueMs = atMs;
-              }
-              return atMs <= timeMs;
-            });
+      if (expiring - provisionallyExpiring > MOST_TO_LAPSE) {
+        return null;
       }
-      passedMs = Math.max(passedMs, timeMs);
-      if (lapse == null && due > 0) {
-        lapse = new Lapse(new Edits(table), lastDueMs);
+      long byMs = Math.max(latest.lastDueBy(timeMs), replaced.lastDueBy(timeMs));
+      if (byMs > Time.MIN_TIME && (lapse == null || lapse.byMs() < byMs)) {
+        lapse = new Lapse(List.of(new Edits(replaced.table), new Edits(latest.table)), byMs);
       }
       return lapse;
     }
@@ -135,6 +125,9 @@ final class Expiries {
   private final ListSpace space;
   private Generation current;
   private @Nullable Generation copying;
+
+  /** Those of an upload that is on its way. It drops all others. */
+  private @Nullable Generation uploading;
 
   /** Those that were set before feature level 12 were not sent with their entries. */
   private boolean wasSentAll;
@@ -147,21 +140,13 @@ final class Expiries {
     current = new Generation();
   }
 
-  static long timeOf(Change row) {
-    return ByteBuffer.wrap(row.values()).getLong();
-  }
-
-  private static byte[] bytesOf(long number) {
-    return ByteBuffer.allocate(Long.BYTES).putLong(number).array();
-  }
-
   /**
    * Removes those that are due by an instant, which must not go back. The answer is the same while
    * nothing changes. It is null if none is due, and unless all are known, since members may then
    * know different ones.
    */
   @Nullable Lapse lapseBy(long timeMs) {
-    return wasSentAll && current.expiring <= MOST_TO_LAPSE ? current.lapseBy(timeMs) : null;
+    return wasSentAll ? current.lapseBy(timeMs) : null;
   }
 
   /** Whether every other entry is known to be lasting. */
@@ -171,7 +156,7 @@ final class Expiries {
 
   /** Whether none is known. */
   boolean isEmpty() {
-    return current.expiring == 0;
+    return current.latest.table.size() == 0;
   }
 
   /** The entry after which it may lack some. */
@@ -179,15 +164,10 @@ final class Expiries {
     return wasSentAll ? Optional.empty() : Optional.of(knownThrough);
   }
 
-  void noteSentAll(boolean sentAll) {
-    wasSentAll |= sentAll;
-  }
-
   void addTablesTo(Set<EntryTable> tables) {
-    tables.add(current.table);
-    if (copying != null) {
-      tables.add(copying.table);
-    }
+    Stream.of(current, copying, uploading)
+        .filter(Objects::nonNull)
+        .forEach(it -> tables.addAll(List.of(it.latest.table, it.replaced.table)));
   }
 
   /** Those of some encoded entries. */
@@ -197,32 +177,49 @@ final class Expiries {
       return found;
     }
     for (Change change : ChangeReader.all(changes.toByteArray())) {
-      Change row = current.find(change.entry());
-      if (row != null && timeOf(row) != LASTING) {
-        found.put(change.text(), timeOf(row));
+      long atMs = current.expiryOf(change.entry());
+      if (atMs != LASTING) {
+        found.put(change.text(), atMs);
       }
     }
     return found;
   }
 
-  void clear() {
-    current = new Generation();
-    copying = null;
-    wasSentAll = false;
-    knownThrough = "";
+  /** Call it before a transfer's first edits. Those on top of an upload bring all its expiries. */
+  void beginTransfer(boolean isUpload) {
+    uploading = isUpload ? new Generation() : null;
   }
 
-  void edit(List<Change> edits, Map<String, Long> expiries) {
+  void edit(List<Change> changes, ListEdits edits) {
     Map<String, Long> all = new HashMap<>();
-    edits.forEach(edit -> all.put(edit.text(), LASTING));
-    all.putAll(expiries);
-    put(all);
+    changes.forEach(edit -> all.put(edit.text(), LASTING));
+    all.putAll(edits.getExpiriesMap());
+    if (edits.getProvisional() && uploading != null) {
+      uploading.put(all, Source.EDIT);
+      return;
+    } else if (edits.getProvisional()) {
+      inUse().forEach(it -> it.put(all, Source.PROVISIONAL_EDIT));
+      return;
+    } else if (uploading != null) {
+      current = uploading;
+      uploading = null;
+      copying = null;
+      wasSentAll = false;
+      knownThrough = "";
+    }
+    inUse().forEach(Generation::settle);
+    inUse().forEach(it -> it.put(all, Source.EDIT));
+    wasSentAll |= edits.getAllExpiries();
+  }
+
+  private Stream<Generation> inUse() {
+    return Stream.concat(Stream.of(current), Stream.ofNullable(copying));
   }
 
   /** Takes some that it may lack, if they are the next. */
   void add(ListExpiries more) {
     if (lackingAfter().equals(Optional.of(more.getAfter()))) {
-      put(more.getExpiriesMap());
+      inUse().forEach(it -> it.put(more.getExpiriesMap(), Source.EDIT));
       knownThrough = more.getThrough();
       wasSentAll = more.getLast();
     }
@@ -231,6 +228,7 @@ final class Expiries {
   /** From here on it knows just as much as a member whose replay begins with this piece. */
   void beginCopy(ListPiece first) {
     copying = new Generation();
+    uploading = null;
     wasSentAll = first.getAllExpiries();
     knownThrough = first.getExpiriesThrough();
   }
@@ -240,17 +238,10 @@ final class Expiries {
     if (next == null) {
       return;
     }
-    next.put(expiries, false);
+    next.put(expiries, Source.COPY);
     if (isLast) {
       current = next;
       copying = null;
-    }
-  }
-
-  private void put(Map<String, Long> expiries) {
-    current.put(expiries, true);
-    if (copying != null) {
-      copying.put(expiries, true);
     }
   }
 }

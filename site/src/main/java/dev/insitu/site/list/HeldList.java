@@ -207,14 +207,13 @@ final class HeldList {
         return;
       }
       before = new Transfer(null, latest().contents(), edits.getFrom(), isFilled() ? null : place);
+      expiries.beginTransfer(false);
     }
     List<Change> changes = ChangeReader.all(edits.getChanges().toByteArray());
     if (before.run() != null && before.run().floor.equals(edits.getFrom())) {
-      // An upload drops all expiries, and the edits that stay on top of it bring theirs again.
-      expiries.clear();
+      expiries.beginTransfer(true);
     }
-    expiries.edit(changes, edits.getExpiriesMap());
-    expiries.noteSentAll(edits.getAllExpiries());
+    expiries.edit(changes, edits);
     Contents contents = before.contents().with(changes, space);
     receivedMs = place.atMs();
     transfer =
@@ -311,7 +310,7 @@ final class HeldList {
         layers.addAll(last.layers());
       }
       if (use.lapse() != null) {
-        tables.add(use.lapse().expiries().table());
+        use.lapse().expiries().forEach(some -> tables.add(some.table()));
       }
     }
     if (transfer != null) {

@@ -168,7 +168,10 @@ class SiteListsTest {
     assertThat(member.lists.entries(LIST, "", 9)).containsExactly("b", "d");
   }
 
-  /** Edits and copies come between the moves, and each event is asked about again at the end. */
+  /**
+   * Edits, transfers in several parts and copies come between the moves. Each event is asked about
+   * again at the end.
+   */
   @ParameterizedTest
   @MethodSource("seeds")
   void eachEventIsTestedWithoutJustTheEntriesThatWereOverdue(long seed) {
@@ -177,6 +180,7 @@ class SiteListsTest {
     random = new SplittableRandom(seed);
     ArrayDeque<ListUpdate> copy = new ArrayDeque<>();
     Map<Integer, Set<String>> listed = new HashMap<>();
+    Map<String, Long> onTheirWay = new HashMap<>();
     long nowMs = 0;
     for (int version = 1; member.log.size() < 200; ) {
       nowMs += random.nextInt(random.nextInt(20) == 0 ? 200_000 : 2_000);
@@ -185,6 +189,12 @@ class SiteListsTest {
         copy.addAll(
             pieces(run, member.held(), sorted(expiries.keySet()), ListUpdate.Builder::setCopy));
         member.apply(copy.remove());
+        // That has dropped the transfer, so the gateway sends the same edits again.
+        if (!onTheirWay.isEmpty()) {
+          ListUpdate.Builder again = provisional(adding(version, onTheirWay));
+          again.getEditsBuilder().setFrom(member.held());
+          member.apply(again.build());
+        }
       } else if (!copy.isEmpty() && random.nextInt(3) == 0) {
         member.apply(copy.remove());
       } else {
@@ -192,8 +202,14 @@ class SiteListsTest {
         for (int left = random.nextInt(9); left > 0; left--) {
           edits.put("k" + random.nextInt(300), nowMs + 100 * random.nextInt(-100, 1_000));
         }
-        expiries.putAll(edits);
-        member.apply(adding(++version, edits));
+        onTheirWay.putAll(edits);
+        if (edits.isEmpty() || random.nextInt(3) == 0) {
+          member.apply(adding(++version, edits));
+          expiries.putAll(onTheirWay);
+          onTheirWay.clear();
+        } else {
+          member.apply(provisional(adding(++version, edits)).build());
+        }
       }
       member.lists.lapse(nowMs, member.log.size(), member.log.size());
       Map<String, Long> left = new HashMap<>(expiries);
@@ -201,6 +217,12 @@ class SiteListsTest {
       left.values().removeIf(atMs -> atMs <= overdueMs);
       listed.put(member.log.size(), left.keySet());
       assertThat(Set.copyOf(member.lists.entries(LIST, "", 999))).isEqualTo(left.keySet());
+      assertThat(
+              member
+                  .lists
+                  .answer(ListPageQuestion.newBuilder().setList(LIST).build())
+                  .getExpiriesMap())
+          .isEqualTo(expiries);
     }
     listed.forEach(
         (seq, entries) ->
@@ -225,6 +247,31 @@ class SiteListsTest {
 
     member.lists.cleared();
     assertThat(member.store.size()).isZero();
+  }
+
+  @Test
+  void theVersionInUseKeepsItsExpiriesWhileAnUploadBringsOthers() {
+    Member member = copiedAfter(Map.of("a", 1_000L, "b", 9_000L));
+    ListRun run = ListRun.newBuilder().setId(2).setFloor(member.held()).setChanges(3).build();
+    pieces(run, member.held(), sorted(Set.of("a", "b", "c")), ListUpdate.Builder::setPiece)
+        .forEach(member::apply);
+    ListUpdate.Builder first = provisional(adding(2, Map.of("c", 2_000L)));
+    first.getEditsBuilder().setRun(2);
+    member.apply(first.build());
+    member.lists.lapse(7_000, 10, 10);
+    assertThat(member.lists.entries(LIST, "", 9)).containsExactly("b");
+
+    ListUpdate.Builder last = adding(3, Map.of()).toBuilder();
+    last.getEditsBuilder().setRun(2);
+    member.apply(last.build());
+    member.lists.lapse(20_000, 20, 20);
+    assertThat(member.lists.entries(LIST, "", 9)).containsExactly("a", "b");
+  }
+
+  private static ListUpdate.Builder provisional(ListUpdate edits) {
+    ListUpdate.Builder part = edits.toBuilder();
+    part.getEditsBuilder().setComplete(false).setProvisional(true).clearAllExpiries();
+    return part;
   }
 
   private Member copiedAfter(Map<String, Long> expiries) {
@@ -384,6 +431,7 @@ class SiteListsTest {
               .setFrom(from)
               .setTo(newVersion(entries))
               .setComplete(left == 0)
+              .setProvisional(left > 0 && runs % 3 > 0)
               .setChanges(ChangeWriter.piece(edits.iterator(), Integer.MAX_VALUE));
       edits.stream()
           .map(Change::text)

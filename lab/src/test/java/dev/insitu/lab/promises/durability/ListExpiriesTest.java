@@ -99,6 +99,32 @@ class ListExpiriesTest {
     }
   }
 
+  /** Their removals take several updates, none of which is a whole version. */
+  @Test
+  void entriesThatExpiredDuringACutDoNotReturnWhenItEnds() {
+    stage.pass(10_000);
+    long nowMs = stage.active().nowMs();
+    List<Command> edits =
+        IntStream.range(0, GUESTS)
+            .mapToObj(
+                guest -> ListEntry.newBuilder().setText(guest + "g".repeat(100)).setPresent(true))
+            .map(
+                entry ->
+                    ListCommands.edit("guests", entry.setExpiresMs(nowMs + 20_000).build(), nowMs))
+            .toList();
+    stage.world.alertLog.append(stage.active(), CommandCodec.encode(edits));
+    stage.pass(10_000);
+    stage.cut("s1");
+    stage.pass(20_000);
+    stage.heal("s1");
+
+    for (int ms = 0; ms < 10_000; ms += 20) {
+      assertThat(stage.world.sites.get("s1").get(0).site().lists().entries("guests", "", 1))
+          .isEmpty();
+      stage.pass(20);
+    }
+  }
+
   /** As the gateways of 0.4.0 sent edits. */
   private boolean isReplacedByOneWithoutExpiries(String to, Message message) {
     if (!(message instanceof Message.Envelope envelope)
