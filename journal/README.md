@@ -542,6 +542,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A long upload overwrote the changes that were confirmed meanwhile](upload-over-later-changes.md)
 - [A site without its list called barred numbers free, and held up the others](site-without-its-list.md)
 - [The first bar made rules read all their events again](first-bar-reopened-lanes.md)
+- [A transfer changed the expiries of the version in use](expiries-of-a-transfer.md)
 
 **The console**
 - [The console showed old or partial facts in seven places](console-behind-the-cluster.md)
