@@ -22,8 +22,11 @@ public final class Numbers {
     BigInteger common =
         denominator.equals(BigInteger.ONE) ? denominator : numerator.gcd(denominator);
     common = denominator.signum() < 0 ? common.negate() : common;
-    BigInteger above = numerator.divide(common);
-    BigInteger below = denominator.divide(common);
+    return reduced(numerator.divide(common), denominator.divide(common));
+  }
+
+  /** They are in lowest terms, and the second is positive. */
+  private static Value reduced(BigInteger above, BigInteger below) {
     return below.equals(BigInteger.ONE) && above.bitLength() < Long.SIZE
         ? new Value.Int(above.longValue())
         : new Value.Fraction(above, below);
@@ -81,7 +84,11 @@ public final class Numbers {
     return whole instanceof Value.Fraction && signum(whole) > 0 ? need : 0;
   }
 
-  /** Subtracts if the sign is -1. */
+  /**
+   * Subtracts if the sign is -1. Only what the denominators share can cancel (Knuth, Seminumerical
+   * Algorithms, 4.5.1). So adding a short fraction to a long one takes linear time, as does a
+   * product.
+   */
   public static Value add(Value left, Value right, int sign) {
     if (left instanceof Value.Int one
         && right instanceof Value.Int other
@@ -89,9 +96,14 @@ public final class Numbers {
         && fits(other, 62)) {
       return new Value.Int(one.number() + sign * other.number());
     }
-    return of(
-        cross(left, right).add(cross(right, left).multiply(BigInteger.valueOf(sign))),
-        denominator(left).multiply(denominator(right)));
+    BigInteger shared = denominator(left).gcd(denominator(right));
+    BigInteger ownLeft = denominator(left).divide(shared);
+    BigInteger above =
+        numerator(left)
+            .multiply(denominator(right).divide(shared))
+            .add(numerator(right).multiply(BigInteger.valueOf(sign)).multiply(ownLeft));
+    BigInteger common = above.gcd(shared);
+    return reduced(above.divide(common), ownLeft.multiply(denominator(right).divide(common)));
   }
 
   public static Value multiply(Value left, Value right) {
@@ -101,8 +113,16 @@ public final class Numbers {
         && fits(other, 31)) {
       return new Value.Int(one.number() * other.number());
     }
-    return of(
-        numerator(left).multiply(numerator(right)), denominator(left).multiply(denominator(right)));
+    return product(left, numerator(right), denominator(right));
+  }
+
+  /** The factor is in lowest terms, and its denominator is positive. */
+  private static Value product(Value left, BigInteger above, BigInteger below) {
+    BigInteger one = numerator(left).gcd(below);
+    BigInteger other = above.gcd(denominator(left));
+    return reduced(
+        numerator(left).divide(one).multiply(above.divide(other)),
+        denominator(left).divide(other).multiply(below.divide(one)));
   }
 
   static Value absolute(Value number) {
@@ -114,7 +134,16 @@ public final class Numbers {
 
   /** Missing if the divisor is 0. */
   public static Value divide(Value left, Value right) {
-    return of(cross(left, right), cross(right, left));
+    if (left instanceof Value.Int && right instanceof Value.Int) {
+      return of(numerator(left), numerator(right));
+    }
+    int sign = signum(right);
+    return sign == 0
+        ? Value.ABSENT
+        : product(
+            left,
+            sign < 0 ? denominator(right).negate() : denominator(right),
+            numerator(right).abs());
   }
 
   /** Missing for a negative number. */

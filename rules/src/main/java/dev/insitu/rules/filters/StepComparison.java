@@ -11,6 +11,7 @@ import dev.insitu.rules.ScalarFunction;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.numbers.Interval;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -169,34 +170,14 @@ public final class StepComparison {
     } else if (operand instanceof Predicate.EarlierRef other) {
       return earlier.of(other.column());
     } else if (operand instanceof Predicate.Literal literal) {
-      return bound(literal.value());
+      return Interval.of(literal.value());
     } else if (operand instanceof Predicate.Call call) {
       Interval first = bound(call.arguments().get(0), earlier, later);
       Interval last =
           call.arguments().size() == 1 ? first : bound(call.arguments().get(1), earlier, later);
-      Interval result =
-          switch (call.function()) {
-            case ADD -> first.combine(last, Double::sum);
-            case SUBTRACT -> first.combine(last, (a, b) -> a - b);
-            case MULTIPLY -> first.combine(last, (a, b) -> a * b);
-            case DIVIDE -> first.dividedBy(last);
-            case ABS -> first.absolute();
-            case SQRT -> first.squareRoot();
-            default -> Interval.ALL;
-          };
+      Interval result = Interval.of(call.function(), first, last);
       return call.equals(ELAPSED) ? result.atLeast(1) : result;
     }
     return Interval.ALL;
-  }
-
-  private static Interval bound(Value value) {
-    if (value instanceof Value.Fraction fraction) {
-      double above = fraction.numerator().doubleValue();
-      double below = fraction.denominator().doubleValue();
-      return Interval.around(above, above).dividedBy(Interval.around(below, below));
-    }
-    return value instanceof Value.Int whole
-        ? Interval.around((double) whole.number(), (double) whole.number())
-        : Interval.ALL;
   }
 }

@@ -6,8 +6,10 @@ import dev.insitu.rules.Numbers;
 import dev.insitu.rules.PagedList;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.numbers.Interval;
 import dev.insitu.rules.probability.numbers.PagedGroups;
 import dev.insitu.rules.probability.predicates.Condition;
+import java.math.BigInteger;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /** A certain total of a window that moves forward. Values leave in the order in which they came. */
 interface SlidingTotal {
@@ -25,6 +28,11 @@ interface SlidingTotal {
 
   Value total();
 
+  /** Null if the total is exact. Otherwise it holds both that and the exact one. */
+  default @Nullable Interval bounds() {
+    return null;
+  }
+
   /** How many values it remembers. */
   default int held() {
     return 0;
@@ -33,19 +41,35 @@ interface SlidingTotal {
   /** No value will leave from the position {@code staying} on. */
   static SlidingTotal of(Aggregation aggregation, int staying, LongConsumer charge) {
     return switch (aggregation.kind()) {
-      case COUNT, SUM -> new Sum(charge);
+      case COUNT, SUM -> new Sum(charge, true);
       case COUNT_DISTINCT -> new Distinct(aggregation.high());
       case MIN -> new Extreme(-1, staying);
       case MAX -> new Extreme(1, staying);
     };
   }
 
+  /**
+   * A sum of quotients grows longer with each new divisor, and so would the work of each event. A
+   * long one is therefore kept in units of 2<sup>-96</sup>, with a bound on its error.
+   */
   final class Sum implements SlidingTotal {
-    private final LongConsumer charge;
-    private Value total = new Value.Int(0);
+    private static final int MOST_EXACT_BITS = 256;
+    private static final int PLACES = 96;
+    private static final int ROUNDING_UNITS = 400;
 
-    Sum(LongConsumer charge) {
+    private final LongConsumer charge;
+    private final boolean mayRound;
+    private Value exact = new Value.Int(0);
+
+    /** Null while it is exact. */
+    private @Nullable BigInteger rounded;
+
+    /** Each has put it off by less than a unit. */
+    private long roundings;
+
+    Sum(LongConsumer charge, boolean mayRound) {
       this.charge = charge;
+      this.mayRound = mayRound;
     }
 
     @Override
@@ -58,18 +82,40 @@ interface SlidingTotal {
       change(value, -1);
     }
 
-    /** A sum of quotients grows longer with each new divisor. */
     private void change(Value value, int sign) {
-      if (total instanceof Value.Fraction fraction) {
-        long bits = Long.SIZE + fraction.denominator().bitLength();
-        charge.accept(bits * bits / 16);
+      if (rounded != null) {
+        charge.accept(ROUNDING_UNITS);
+        rounded = sign > 0 ? rounded.add(round(value)) : rounded.subtract(round(value));
+        return;
       }
-      total = Numbers.add(total, value, sign);
+      if (exact instanceof Value.Fraction fraction) {
+        charge.accept(ROUNDING_UNITS + 2L * fraction.denominator().bitLength());
+      }
+      exact = Numbers.add(exact, value, sign);
+      if (mayRound && Numbers.denominator(exact).bitLength() > MOST_EXACT_BITS) {
+        rounded = round(exact);
+      }
+    }
+
+    private BigInteger round(Value value) {
+      roundings++;
+      return Numbers.numerator(value).shiftLeft(PLACES).divide(Numbers.denominator(value));
     }
 
     @Override
     public Value total() {
-      return total;
+      return rounded == null ? exact : Numbers.of(rounded, BigInteger.ONE.shiftLeft(PLACES));
+    }
+
+    @Override
+    public @Nullable Interval bounds() {
+      if (rounded == null) {
+        return null;
+      }
+      BigInteger error = BigInteger.valueOf(roundings);
+      return Interval.around(
+          Math.scalb(rounded.subtract(error).doubleValue(), -PLACES),
+          Math.scalb(rounded.add(error).doubleValue(), -PLACES));
     }
   }
 

@@ -31,6 +31,8 @@ import java.util.stream.IntStream;
 public final class TotalsJudge implements Judge {
   private static final long UNITS_A_TOTAL = 30;
 
+  private static final long MARGIN_UNITS = 2_000;
+
   /** The test is tried on at most so many combinations of likely totals. */
   private static final int MOST_TRIED = 4_096;
 
@@ -39,6 +41,7 @@ public final class TotalsJudge implements Judge {
 
   private final List<Aggregation> aggregations;
   private final List<Condition> filters;
+  private final Predicate written;
   private final Condition test;
   private final long testUnits;
   private final Ways ways;
@@ -55,7 +58,8 @@ public final class TotalsJudge implements Judge {
     aggregations = body.aggregations();
     List<Predicate> tests = aggregations.stream().map(Aggregation::filter).toList();
     filters = tests.stream().map(it -> Condition.of(it, true)).toList();
-    test = Condition.of(body.test(), true);
+    written = body.test();
+    test = Condition.of(written, true);
     testUnits = Expressions.operands(body.test()).mapToLong(it -> 10 + Expressions.units(it)).sum();
     ways =
         new Ways(rule, body.where(), aggregations.stream().map(Aggregation::value).toList(), tests);
@@ -180,7 +184,28 @@ public final class TotalsJudge implements Judge {
 
     boolean holds() {
       work.charge(testUnits);
-      return test.holds(column -> totals[column]);
+      Row row = column -> totals[column];
+      if (isRounded()) {
+        work.charge(MARGIN_UNITS + testUnits);
+        if (!new Margins(row, total -> sliding[total].bounds()).decide(written) && !makeExact()) {
+          return true;
+        }
+      }
+      return test.holds(row);
+    }
+
+    private boolean isRounded() {
+      for (SlidingTotal total : sliding) {
+        if (total.bounds() != null) {
+          return true;
+        }
+      }
+      return false;
+    }
+
+    /** Returns false if it can't, for want of the events. The window then may be a hit. */
+    boolean makeExact() {
+      return false;
     }
 
     /**
@@ -289,6 +314,26 @@ public final class TotalsJudge implements Judge {
         take(events.get(first), false);
       }
       Arrays.setAll(totals, i -> sliding[i].total());
+    }
+
+    /** The sums stay exact as they slide on, so a run of ties pays for this only once. */
+    @Override
+    boolean makeExact() {
+      for (int i = 0; i < sliding.length; i++) {
+        if (sliding[i].bounds() != null) {
+          SlidingTotal exact = new SlidingTotal.Sum(work::charge, false);
+          for (Event event : events.subList(first, next)) {
+            work.charge(UNITS_A_TOTAL + ways.units(event));
+            Value value = valueOf(i, event);
+            if (!(value instanceof Value.Absent)) {
+              exact.add(0, value);
+            }
+          }
+          sliding[i] = exact;
+          totals[i] = exact.total();
+        }
+      }
+      return true;
     }
 
     private SlidingTotal startTotal(int aggregation, int until) {
