@@ -273,6 +273,15 @@ public final class Coordinator {
     return pipeline.shards().stats();
   }
 
+  /** About the heap that its keys take, with the work that is open on them. */
+  public long heldBytes() {
+    return memory.use().totalBytes() + proposer.outbox().heldBytes();
+  }
+
+  public MemoryBudget memory() {
+    return memory;
+  }
+
   /** How much heap the keys would take that have been moved to the disk. */
   public long spilledBytes() {
     return memory.spillArea().totalBytes();

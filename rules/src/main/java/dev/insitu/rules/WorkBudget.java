@@ -1,6 +1,7 @@
 package dev.insitu.rules;
 
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /**
  * A limit on the work of an evaluation. Work is counted in units that depend only on the rule and
@@ -27,6 +28,7 @@ public final class WorkBudget {
 
   private final long limit;
   private final BooleanSupplier isCancelled;
+  private final LongConsumer beforeStep;
   private long spent;
   private long nextCheck;
   private boolean exceeded;
@@ -52,6 +54,12 @@ public final class WorkBudget {
    *     It may block, to let other work run first.
    */
   public WorkBudget(long limit, BooleanSupplier isCancelled) {
+    this(limit, isCancelled, units -> {});
+  }
+
+  /** At those moments, {@code beforeStep} is told the most units until the next. It may throw. */
+  public WorkBudget(long limit, BooleanSupplier isCancelled, LongConsumer beforeStep) {
+    this.beforeStep = beforeStep;
     this.limit = limit;
     this.isCancelled = isCancelled;
     this.nextCheck = Math.min(limit, UNITS_PER_MILLISECOND);
@@ -86,6 +94,7 @@ public final class WorkBudget {
       exceeded = true;
       throw new Exceeded(!overLimit);
     }
+    beforeStep.accept(units + UNITS_PER_MILLISECOND);
     nextCheck = Math.min(limit, spent + UNITS_PER_MILLISECOND);
   }
 

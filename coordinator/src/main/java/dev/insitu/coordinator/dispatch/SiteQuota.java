@@ -81,7 +81,7 @@ public final class SiteQuota {
   SiteQuota(MemoryBudget memory, SiteIds sites) {
     this.memory = memory;
     this.sites = sites;
-    this.budgetBytes = memory.quotaBytes();
+    this.budgetBytes = memory.wholeQuotaBytes();
     this.unappliedBytes = new AtomicLongArray(sites.seats());
   }
 
@@ -140,7 +140,7 @@ public final class SiteQuota {
   /** How many bytes of restatements fit if so many sites are asked at once, or else 0. */
   public int restatableBytes(SiteStream stream, long askedSites, long nowMs) {
     long room = roomFor(stream.site, HEAP_FOR_ASKING, stream.maySendBacklog(nowMs));
-    return room < LEAST_ROOM_TO_ASK * budgetBytes || !hasRoomOnDisk(stream.site)
+    return room < LEAST_ROOM_TO_ASK * memory.quotaBytes() || !hasRoomOnDisk(stream.site)
         ? 0
         : (int) Math.min(room / askedSites / HEAP_PER_SCANNED_BYTE, Message.Scan.URGENT - 1);
   }
@@ -209,7 +209,7 @@ public final class SiteQuota {
   }
 
   private double freeBytes(double share) {
-    return share * budgetBytes - memory.use().totalBytes() - allUnappliedBytes.get();
+    return share * memory.quotaBytes() - memory.use().totalBytes() - allUnappliedBytes.get();
   }
 
   private long bytesOf(SiteId site) {

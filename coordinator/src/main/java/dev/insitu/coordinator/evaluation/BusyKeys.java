@@ -31,6 +31,12 @@ public final class BusyKeys {
   /** The least recently used come first. */
   private final Map<Name, KeptTotals> kept = new LinkedHashMap<>();
 
+  private long heapBytes;
+
+  public long heapBytes() {
+    return heapBytes;
+  }
+
   /**
    * Drops the totals that have passed an event which the statement adds or replaces. A replacement
    * may bring the columns that make the event count.
@@ -43,9 +49,11 @@ public final class BusyKeys {
     if (!kept.isEmpty() && changedMs < Time.MAX_TIME) {
       for (LaneRule member : lane.members()) {
         if (member.rule().settles()) {
-          kept.computeIfPresent(
-              new Name(member.id(), statement.key()),
-              (name, totals) -> totals.lastMs() < changedMs ? totals : null);
+          Name name = new Name(member.id(), statement.key());
+          KeptTotals totals = kept.get(name);
+          if (totals != null && totals.lastMs() >= changedMs) {
+            remove(name);
+          }
         }
       }
     }
@@ -57,7 +65,6 @@ public final class BusyKeys {
       return null;
     }
     EvaluationContext context = input.key().context();
-    forgetBefore(context.asOfBeat() - IDLE_BEATS);
     if (input.key().events().size() <= KeyEvaluation.COSTLY) {
       return null;
     }
@@ -70,7 +77,7 @@ public final class BusyKeys {
     }
     Name name = new Name(member.id(), key.key);
     // They are out of the map while they move, since an overrun leaves them half done.
-    KeptTotals totals = kept.remove(name);
+    KeptTotals totals = remove(name);
     List<PushedEvent> events = key.events();
     if (totals == null || !totals.leadTo(ends.firstMs(), events, context)) {
       Judge.Running empty = member.judge().running();
@@ -84,6 +91,7 @@ public final class BusyKeys {
     boolean isClear =
         totals.ruleOut(ends.firstMs(), Math.min(lastKnownMs, lastDueMs), events, context, work);
     kept.put(name, totals);
+    heapBytes += totals.heapBytes();
     if (!isClear) {
       return null;
     }
@@ -98,10 +106,22 @@ public final class BusyKeys {
     return due == null ? clear : clear.with(due);
   }
 
-  private void forgetBefore(long beat) {
-    Iterator<KeptTotals> oldest = kept.values().iterator();
-    while (oldest.hasNext() && oldest.next().usedBeat() < beat) {
-      oldest.remove();
+  private @Nullable KeptTotals remove(Name name) {
+    KeptTotals totals = kept.remove(name);
+    heapBytes -= totals == null ? 0 : totals.heapBytes();
+    return totals;
+  }
+
+  /** Forgets those that are no longer used. Call it about once a second. */
+  public void tick(EvaluationContext context) {
+    for (Iterator<KeptTotals> oldest = kept.values().iterator();
+        oldest.hasNext();
+        oldest.remove()) {
+      KeptTotals totals = oldest.next();
+      if (totals.usedBeat() >= context.asOfBeat() - IDLE_BEATS) {
+        return;
+      }
+      heapBytes -= totals.heapBytes();
     }
   }
 

@@ -17,6 +17,9 @@ final class KeptTotals {
   /** Totals start anew after so many events, long before their positions overflow. */
   private static final int MOST_ENTERED = 1 << 30;
 
+  private static final int BYTES = 600;
+  private static final int BYTES_PER_VALUE = 64;
+
   private final LaneRule member;
   private final List<SiteId> sites;
 
@@ -45,6 +48,13 @@ final class KeptTotals {
   /** The last instant whose events have entered. */
   long lastMs() {
     return lastMs;
+  }
+
+  /** About what they take. It changes only in {@link #ruleOut}. */
+  long heapBytes() {
+    return BYTES
+        + (long) Integer.BYTES * sites.size()
+        + (totals == null ? 0 : (long) BYTES_PER_VALUE * totals.held());
   }
 
   long usedBeat() {

@@ -30,7 +30,8 @@ public final class NewestWindows {
     Decision decision;
     try {
       decision = KeyEvaluation.decide(input, work);
-    } catch (WorkBudget.Exceeded overrun) {
+    } catch (RuntimeException stop) {
+      input.key().rule().noteStop(stop);
       return null;
     }
     long firstMs = input.ends().firstMs();

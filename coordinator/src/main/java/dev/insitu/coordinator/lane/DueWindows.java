@@ -2,6 +2,9 @@ package dev.insitu.coordinator.lane;
 
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.WholeWindows;
+import dev.insitu.coordinator.state.SpillArea;
+import dev.insitu.coordinator.state.SpilledDueWindows;
+import dev.insitu.coordinator.state.WaitingWindows;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
@@ -11,15 +14,18 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The keys of one lane in one shard whose windows have yet to fall due, which can take a month.
  * Such a key is closed meanwhile, and is opened again when its rule's watermark has come to that
- * beat.
+ * beat. When the heap is short, those that fall due last wait on the disk, and a key that falls due
+ * is parked at once.
  *
  * <p>A checkpoint covers the keys that fall due within a minute, and names as many of the next as
  * it has room for. So a new owner has those at once. It finds the others among its {@code
@@ -31,32 +37,51 @@ public final class DueWindows {
   /** Far longer than a load takes. Each name costs a few bits in every checkpoint. */
   private static final long OFFERED_AHEAD_MS = 30 * NAMED_AHEAD_MS;
 
-  /** About what one of them takes of the heap. */
-  private static final int BYTES = 300;
+  /** So many of a rule's keys are opened at a time, whatever room others have left. */
+  private static final int LEAST_OPENED = 2;
 
-  /** A replay from {@code sinceBeat} would find these windows again. */
-  private record Waiting(String key, Decision.Due due, long sinceBeat) {}
-
-  /** Those under one rule. */
+  /** Those under one rule. A key may have some in the heap and others on the disk. */
   private static final class Queue {
-    final Map<String, Waiting> byKey = new HashMap<>();
-    final NavigableSet<Waiting> byBeat = sorted(it -> it.due().beat());
-    final NavigableSet<Waiting> bySinceBeat = sorted(Waiting::sinceBeat);
+    final Map<String, WaitingWindows> byKey = new HashMap<>();
+    final NavigableSet<WaitingWindows> byBeat = sorted(WaitingWindows::beat);
+    final NavigableSet<WaitingWindows> bySinceBeat = sorted(WaitingWindows::sinceBeat);
+    final SpilledDueWindows spilled;
+    long heapBytes;
 
-    private static NavigableSet<Waiting> sorted(ToLongFunction<Waiting> beat) {
-      return new TreeSet<>(Comparator.comparingLong(beat).thenComparing(Waiting::key));
+    Queue(SpillArea area) {
+      spilled = new SpilledDueWindows(area);
     }
 
-    void add(Waiting waiting) {
-      byKey.put(waiting.key(), waiting);
-      byBeat.add(waiting);
-      bySinceBeat.add(waiting);
+    private static NavigableSet<WaitingWindows> sorted(ToLongFunction<WaitingWindows> beat) {
+      return new TreeSet<>(Comparator.comparingLong(beat).thenComparing(WaitingWindows::key));
     }
 
-    void remove(Waiting waiting) {
+    void add(WaitingWindows more) {
+      WaitingWindows before = byKey.get(more.key());
+      if (before != null) {
+        remove(before);
+      }
+      WaitingWindows all = more.and(before);
+      byKey.put(all.key(), all);
+      byBeat.add(all);
+      bySinceBeat.add(all);
+      heapBytes += all.heapBytes();
+    }
+
+    void remove(WaitingWindows waiting) {
       byKey.remove(waiting.key());
       byBeat.remove(waiting);
       bySinceBeat.remove(waiting);
+      heapBytes -= waiting.heapBytes();
+    }
+
+    @Nullable WaitingWindows get(String key) {
+      WaitingWindows held = byKey.get(key);
+      return held == null ? spilled.get(key) : held.and(spilled.get(key));
+    }
+
+    long lastHeldBeat() {
+      return byBeat.isEmpty() ? Long.MIN_VALUE : byBeat.last().beat();
     }
   }
 
@@ -65,8 +90,17 @@ public final class DueWindows {
   /** By the id of the rule. None is empty. */
   private final Map<Integer, Queue> byRule = new TreeMap<>();
 
-  public DueWindows(LaneState lane) {
+  private final SpillArea area;
+
+  /** With so many keys open, those that fall due are parked. */
+  private long mostOpenKeys = Long.MAX_VALUE;
+
+  /** How many of the rule in hand have been opened in this move. */
+  private int opened;
+
+  DueWindows(LaneState lane, SpillArea area) {
     this.lane = lane;
+    this.area = area;
   }
 
   public boolean isEmpty() {
@@ -74,28 +108,71 @@ public final class DueWindows {
   }
 
   public long heapBytes() {
-    return isEmpty()
-        ? 0
-        : byRule.values().stream().mapToLong(queue -> (long) BYTES * queue.byKey.size()).sum();
+    long bytes = 0;
+    for (Queue queue : byRule.values()) {
+      bytes += queue.heapBytes;
+    }
+    return bytes;
   }
 
   /** A replay from {@code sinceBeat} would open these ends of the key. */
   public void add(LaneRule rule, String key, Decision.Due due, long sinceBeat) {
-    Queue queue = byRule.computeIfAbsent(rule.id(), unused -> new Queue());
-    long since =
-        Math.max(
-            Math.min(sinceBeat, due.beat()), due.beat() - NAMED_AHEAD_MS / lane.context().beatMs());
-    Waiting before = queue.byKey.get(key);
-    if (before == null) {
-      queue.add(new Waiting(key, due, since));
-    } else {
-      queue.remove(before);
-      queue.add(new Waiting(key, due.and(before.due()), Math.min(since, before.sinceBeat())));
-    }
+    long since = Math.max(Math.min(sinceBeat, due.beat()), due.beat() - namedBeats());
+    byRule
+        .computeIfAbsent(rule.id(), unused -> new Queue(area))
+        .add(new WaitingWindows(key, due.ends(), due.beat(), since));
+  }
+
+  private long namedBeats() {
+    return NAMED_AHEAD_MS / lane.context().beatMs();
   }
 
   public void takeOver(DueWindows earlier) {
     byRule.putAll(earlier.byRule);
+  }
+
+  /**
+   * Moves those that fall due last to the disk, and returns how much heap that has freed.
+   *
+   * @param sparesNear whether those stay that a checkpoint would have to name
+   */
+  long spill(long bytes, boolean sparesNear) {
+    long keptBeat =
+        sparesNear
+            ? lane.context().nowMs() / lane.context().beatMs() + 2 * namedBeats()
+            : Long.MIN_VALUE;
+    PriorityQueue<Queue> latestFirst =
+        new PriorityQueue<>(Comparator.comparingLong(Queue::lastHeldBeat).reversed());
+    latestFirst.addAll(byRule.values());
+    long freed = 0;
+    while (freed < bytes && !isEmpty() && latestFirst.element().lastHeldBeat() > keptBeat) {
+      Queue queue = latestFirst.remove();
+      WaitingWindows last = queue.byBeat.last();
+      if (!queue.spilled.add(last)) {
+        break;
+      }
+      queue.remove(last);
+      latestFirst.add(queue);
+      freed += last.heapBytes();
+    }
+    return freed;
+  }
+
+  /** A replay from this beat would find those on the disk, which no checkpoint names. */
+  public long spilledSinceBeat() {
+    return byRule.values().stream()
+        .filter(queue -> !queue.spilled.isEmpty())
+        .mapToLong(queue -> queue.spilled.firstBeat() - namedBeats())
+        .reduce(OpenKey.NO_BEAT, Math::min);
+  }
+
+  /** There is room to open so many further keys. */
+  void allow(long keys) {
+    mostOpenKeys = lane.open().size() + keys;
+  }
+
+  void discard() {
+    byRule.values().forEach(queue -> queue.spilled.discard());
   }
 
   /** What the key has here, for another coordinator. */
@@ -103,16 +180,16 @@ public final class DueWindows {
     return byRule.entrySet().stream()
         .flatMap(
             rule ->
-                Stream.ofNullable(rule.getValue().byKey.get(key))
+                Stream.ofNullable(rule.getValue().get(key))
                     .map(
                         it ->
                             CopiedEnds.newBuilder()
                                 .setKey(key)
-                                .setFirstMs(it.due().ends().firstMs())
-                                .setLastMs(it.due().ends().lastMs())
+                                .setFirstMs(it.ends().firstMs())
+                                .setLastMs(it.ends().lastMs())
                                 .setSinceBeat(it.sinceBeat())
                                 .setRule(rule.getKey())
-                                .setDueBeat(it.due().beat())
+                                .setDueBeat(it.beat())
                                 .build()));
   }
 
@@ -129,10 +206,15 @@ public final class DueWindows {
 
   /** Forgets the rule's windows, and returns the first of their ends, or {@link Time#MAX_TIME}. */
   public long giveUp(LaneRule rule) {
-    return Stream.ofNullable(byRule.remove(rule.id()))
-        .flatMap(queue -> queue.byKey.values().stream())
-        .mapToLong(waiting -> waiting.due().ends().firstMs())
-        .reduce(Time.MAX_TIME, Math::min);
+    Queue queue = byRule.remove(rule.id());
+    if (queue == null) {
+      return Time.MAX_TIME;
+    }
+    long spilledMs = queue.spilled.firstEndMs();
+    queue.spilled.discard();
+    return queue.byKey.values().stream()
+        .mapToLong(waiting -> waiting.ends().firstMs())
+        .reduce(spilledMs, Math::min);
   }
 
   /**
@@ -141,14 +223,16 @@ public final class DueWindows {
    */
   public boolean holdsUp(String key, LaneRule later, long beat) {
     for (Map.Entry<Integer, Queue> entry : byRule.entrySet()) {
-      Waiting waiting = entry.getValue().byKey.get(key);
       LaneRule earlier = lane.lane().member(entry.getKey());
+      if (earlier == null
+          || earlier.untilMs() > later.fromMs()
+          || !earlier.rule().name().equals(later.rule().name())) {
+        continue;
+      }
+      WaitingWindows waiting = entry.getValue().get(key);
       if (waiting != null
-          && earlier != null
-          && earlier.untilMs() <= later.fromMs()
-          && earlier.rule().name().equals(later.rule().name())
-          && waiting.due().beat() <= beat
-          && later.fromMs() - waiting.due().ends().lastMs()
+          && waiting.beat() <= beat
+          && later.fromMs() - waiting.ends().lastMs()
               < Math.max(earlier.rule().quietMs(), later.rule().quietMs())) {
         return true;
       }
@@ -166,19 +250,36 @@ public final class DueWindows {
         .removeIf(
             entry -> {
               LaneRule rule = lane.lane().member(entry.getKey());
-              return rule == null || openDue(rule, entry.getValue());
+              boolean isDone = rule == null || openDue(rule, entry.getValue());
+              if (isDone) {
+                entry.getValue().spilled.discard();
+              }
+              return isDone;
             });
   }
 
   /** Returns whether none is left. */
   private boolean openDue(LaneRule rule, Queue queue) {
     long beat = lane.context().forRule(rule).asOfBeat();
-    while (!queue.byBeat.isEmpty() && queue.byBeat.first().due().beat() <= beat) {
-      Waiting next = queue.byBeat.first();
+    opened = 0;
+    while (!queue.byBeat.isEmpty() && queue.byBeat.first().beat() <= beat) {
+      WaitingWindows next = queue.byBeat.first();
       queue.remove(next);
-      lane.open().onDue(next.key(), rule, next.due().ends(), next.sinceBeat());
+      open(rule, next);
     }
-    return queue.byKey.isEmpty();
+    if (queue.spilled.firstBeat() <= beat) {
+      queue.spilled.takeDue(beat, next -> open(rule, next));
+    }
+    return queue.byKey.isEmpty() && queue.spilled.isEmpty();
+  }
+
+  /** A key that is parked keeps its ends, so no later window can be alerted ahead of them. */
+  private void open(LaneRule rule, WaitingWindows due) {
+    boolean wasOpen = lane.open().contains(due.key());
+    OpenKey key = lane.open().onDue(due.key(), rule, due.ends(), due.sinceBeat());
+    if (!wasOpen && ++opened > LEAST_OPENED && lane.open().size() > mostOpenKeys) {
+      lane.parked().parkIfPossible(key);
+    }
   }
 
   /** For each rule, the first keys that a replay from this beat would not open in time. */
@@ -194,13 +295,13 @@ public final class DueWindows {
     long lastBeat = lane.context().asOfBeat() + OFFERED_AHEAD_MS / lane.context().beatMs();
     return byRule.values().stream()
         .flatMap(queue -> queue.byBeat.stream().limit(most))
-        .filter(it -> it.sinceBeat() >= beat && it.due().beat() <= lastBeat)
-        .sorted(Comparator.comparingLong(it -> it.due().beat()))
+        .filter(it -> it.sinceBeat() >= beat && it.beat() <= lastBeat)
+        .sorted(Comparator.comparingLong(WaitingWindows::beat))
         .map(it -> entryOf(it, beat - 1));
   }
 
-  private Command.Checkpoint.OpenKey entryOf(Waiting waiting, long sinceBeat) {
+  private Command.Checkpoint.OpenKey entryOf(WaitingWindows waiting, long sinceBeat) {
     return new Command.Checkpoint.OpenKey(
-        lane.id(), waiting.key(), Time.floor(waiting.due().ends().firstMs()), sinceBeat);
+        lane.id(), waiting.key(), Time.floor(waiting.ends().firstMs()), sinceBeat);
   }
 }

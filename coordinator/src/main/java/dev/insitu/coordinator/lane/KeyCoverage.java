@@ -32,6 +32,9 @@ public final class KeyCoverage {
   private static final int LOOKUPS_PER_RANK = 8;
   private static final int LOOKUPS_FOR_HITS = 128;
 
+  private static final int BYTES_PER_LOOKUP = 96;
+  private static final int BYTES_PER_SLOT = 8;
+
   private static final class Lookup {
     final List<Runnable> waiters = new ArrayList<>(1);
     boolean urgent;
@@ -100,8 +103,10 @@ public final class KeyCoverage {
     return underWay.size();
   }
 
-  public int lookupsForParked() {
-    return forParked.size();
+  /** About the heap that it takes, with the places of its lookups in the queues. */
+  public long heapBytes() {
+    return (long) BYTES_PER_LOOKUP * (forParked.size() + 2L * underWay.size())
+        + (long) BYTES_PER_SLOT * (lookedUp.size() + lackingASite.size() + 4L * named.size());
   }
 
   /** A key that waits for its lookup is parked, and need not be told when that is done. */

@@ -11,6 +11,7 @@ import dev.insitu.protocol.cluster.Shards;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Cold keys go well before the budget is used up, so only the rate of recent pushes can get a
  * source refused. Any key goes once the budget is passed by a margin, since nothing holds back a
- * backlog, a successor's fetches, or a site that ignores backpressure.
+ * backlog, a successor's fetches, or a site that ignores backpressure. That includes the keys which
+ * queue for their turn, since a site with little of its own can open any number that others have
+ * brought.
  */
 public final class KeyEvictor {
   /** A key is old if none of its pushed events was saved within this time. */
@@ -28,6 +31,9 @@ public final class KeyEvictor {
 
   /** It is a little less than the share above which large keys stop growing. */
   private static final double SHARE_FOR_COLD = 0.7;
+
+  /** A key takes many times as much while it is open, so those that are late anyway go early. */
+  private static final double SHARE_FOR_LATE = 0.9;
 
   /** Sources stay refused at this share. */
   private static final double SHARE_FOR_ANY = 1.25;
@@ -47,10 +53,12 @@ public final class KeyEvictor {
   // A tick writes at most some thousands of keys, since urgent ones wait for it.
   private static final long OLD_BYTES_PER_TICK = 128 << 10;
   private static final long ANY_BYTES_PER_TICK = 1 << 20;
+  private static final long DUE_BYTES_PER_TICK = 512 << 10;
 
   private final int shard;
   private final ShardEnvironment environment;
   private final Map<Integer, LaneState> lanes;
+  private final LongSupplier otherBytes;
   private KeyScan resuming = new KeyScan(KeyStateStore.Selection.PARKED);
   private @Nullable KeyScan unloaded;
   private long resumedPerTick;
@@ -63,7 +71,16 @@ public final class KeyEvictor {
 
   private long countedBytes;
 
-  public KeyEvictor(int shard, ShardEnvironment environment, Map<Integer, LaneState> lanes) {
+  /** What its keys have lately taken for being open, which grows with the rules and the sites. */
+  private long openKeyBytes = HeapUse.OPEN_KEY_BYTES;
+
+  /** The shard takes {@code otherBytes} beside its lanes. */
+  public KeyEvictor(
+      int shard,
+      ShardEnvironment environment,
+      Map<Integer, LaneState> lanes,
+      LongSupplier otherBytes) {
+    this.otherBytes = otherBytes;
     this.shard = shard;
     this.environment = environment;
     this.lanes = lanes;
@@ -77,7 +94,7 @@ public final class KeyEvictor {
   }
 
   private long heapBytes() {
-    long bytes = 0;
+    long bytes = otherBytes.getAsLong();
     for (LaneState lane : lanes.values()) {
       bytes += lane.heapBytes();
     }
@@ -88,36 +105,57 @@ public final class KeyEvictor {
   private void count() {
     countedBytes = heapBytes();
     long[] bySeat = new long[environment.sites().seats()];
-    int lookups = 0;
     for (LaneState lane : lanes.values()) {
       lane.addHeldBytes(bySeat);
       lane.open().addOpenBytes(bySeat);
-      // All lanes of a shard share their lookups.
-      lookups = Math.max(lookups, lane.coverage().lookupsForParked());
     }
-    environment.memory().use().note(shard, bySeat, lookups);
+    environment.memory().use().note(shard, bySeat, countedBytes);
     isCounted = true;
   }
 
   /** Call it about once a second. */
   public void tick() {
     count();
+    noteOpenKeyBytes();
     if (excessOver(SHARE_FOR_COLD) > 0) {
+      spillDue(SHARE_FOR_COLD);
       park(Tier.COLD, excessOver(SHARE_FOR_COLD));
       spillOld();
+      park(Tier.PENDING, excessOverQuota(SHARE_FOR_LATE));
+      park(Tier.DOUBTFUL, excessOverQuota(SHARE_FOR_LATE));
+      spillDue(SHARE_FOR_ANY);
       spillAny();
       park(Tier.PENDING, excessOver(SHARE_FOR_ANY));
       park(Tier.WAITING, excessOver(SHARE_FOR_WAITING));
+      park(Tier.QUEUED, excessOverQuota(SHARE_FOR_ANY));
       spillAny();
     }
     long keys = openKeys();
     resumeSome();
-    mostOpenKeys = Math.max(keys + keysIn(roomToOpen()), openKeys() + 1);
+    mostOpenKeys = Math.max(keys + keysIn(-excessOverQuota(SHARE_FOR_WAITING)), openKeys() + 1);
+    long room = mostOpenKeys - openKeys();
+    lanes.values().forEach(lane -> lane.due().allow(room));
   }
 
-  private long roomToOpen() {
-    MemoryBudget memory = environment.memory();
-    return (long) (SHARE_FOR_WAITING * memory.quotaBytes()) - memory.use().totalBytes();
+  /** It falls only slowly, since keys that have just been opened have yet to grow. */
+  private void noteOpenKeyBytes() {
+    long bytes = lanes.values().stream().mapToLong(lane -> lane.open().heapBytes()).sum();
+    long mean = Math.max(HeapUse.OPEN_KEY_BYTES, bytes / Math.max(1, openKeys()));
+    openKeyBytes = Math.max(mean, openKeyBytes - openKeyBytes / 16);
+  }
+
+  /** Windows that fall due soon go only with any key. */
+  private void spillDue(double share) {
+    long bytes = Math.min(excessOver(share), DUE_BYTES_PER_TICK);
+    for (LaneState lane : lanes.values()) {
+      long freed = bytes > 0 ? lane.due().spill(bytes, share < SHARE_FOR_ANY) : 0;
+      isCounted &= freed == 0;
+      bytes -= freed;
+    }
+  }
+
+  private long excessOverQuota(double share) {
+    return heldBytes() - (long) (share * environment.memory().quotaBytes());
   }
 
   /** Whether a scan, which no quota holds back, may open further keys. It may after each tick. */
@@ -181,7 +219,7 @@ public final class KeyEvictor {
               .toList();
       for (int i = 0; i < keys.size() - spared && bytes > 0; i++) {
         OpenKey key = keys.get(i);
-        bytes -= HeapUse.OPEN_KEY_BYTES + key.state.heapBytes();
+        bytes -= key.chargedBytes + key.state.heapBytes();
         // Only a key that may have been resumed shows that the pace was too high.
         boolean isNew = tier == Tier.COLD && (key.isUrgent() || key.awaitsLookup());
         resumedPerTick = isNew ? resumedPerTick : 0;
@@ -196,9 +234,9 @@ public final class KeyEvictor {
     return bytes <= 0 ? 0 : 1 + bytes / HeapUse.OPEN_KEY_BYTES;
   }
 
-  /** How many small open keys fit in one shard's part of these bytes. */
-  private static long keysIn(long bytes) {
-    return bytes / Shards.COUNT / (HeapUse.OPEN_KEY_BYTES + 2 * KeyStateStore.OBJECT_BYTES);
+  /** How many open keys with few events fit in one shard's part of these bytes. */
+  private long keysIn(long bytes) {
+    return bytes / Shards.COUNT / (openKeyBytes + 2 * KeyStateStore.OBJECT_BYTES);
   }
 
   /** Keys that still can't be decided are parked again, and the pace then begins anew. */
@@ -230,10 +268,15 @@ public final class KeyEvictor {
   }
 
   private long excessOver(double share) {
+    return heldBytes() - (long) (share * budgetBytes());
+  }
+
+  /** By all shards. */
+  private long heldBytes() {
     if (!isCounted) {
       count();
     }
-    return environment.memory().use().totalBytes() - (long) (share * budgetBytes());
+    return environment.memory().use().totalBytes();
   }
 
   private long budgetBytes() {

@@ -10,7 +10,6 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.KeyWeigher;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.work.HeapUse;
 import dev.insitu.coordinator.work.MemoryBudget;
 import dev.insitu.coordinator.work.ShardBatch;
 import dev.insitu.coordinator.work.ShardEnvironment;
@@ -54,7 +53,7 @@ public final class LaneState {
   private final KeyCoverage coverage;
   private final OpenKeys open;
   private final ParkedKeys parked = new ParkedKeys(this);
-  private final DueWindows due = new DueWindows(this);
+  private final DueWindows due;
   private final BusyKeys busyKeys = new BusyKeys();
   private final LeftoverEvictor leftovers;
   private final DecidedFloods floods;
@@ -106,6 +105,7 @@ public final class LaneState {
         earlier != null
             ? earlier.store
             : new KeyStateStore(environment.sites(), memory.spillArea());
+    this.due = new DueWindows(this, memory.spillArea());
     this.rebalancer = new ClaimRebalancer(environment.output());
     this.recorder = recorder;
     this.slowSites = new SlowSites(this, recorder.shard());
@@ -270,7 +270,11 @@ public final class LaneState {
 
   /** About the heap that its keys take, with the work that is open on them. */
   public long heapBytes() {
-    return store.heldBytes() + (long) HeapUse.OPEN_KEY_BYTES * open.size() + due.heapBytes();
+    return store.heldBytes()
+        + open.heapBytes()
+        + due.heapBytes()
+        + busyKeys.heapBytes()
+        + unheardEvents.heapBytes();
   }
 
   public void addHeldBytes(long[] bySeat) {
@@ -288,6 +292,7 @@ public final class LaneState {
 
   public void discard() {
     store.discard();
+    due.discard();
   }
 
   /** Prepares for those of these statements that are on its keys, in this order. */

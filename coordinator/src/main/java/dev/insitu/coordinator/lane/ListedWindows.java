@@ -22,6 +22,9 @@ import org.jspecify.annotations.Nullable;
  * are on their way there. A new owner has them all from its first moment, and needs no site for it.
  */
 public final class ListedWindows {
+  private static final int BYTES_PER_WINDOW = 160;
+  private static final int BYTES_PER_CHANGE = 200;
+
   private record Change(List<PendingWindow> windows, AlertProposer.Ticket ticket) {}
 
   private final int shard;
@@ -58,6 +61,11 @@ public final class ListedWindows {
       windows.forEach(window -> unlogged.put(window.cursor(), window));
       changes.add(new Change(windows, proposer.propose(new Command.Pending(windows))));
     }
+  }
+
+  /** About the heap that the changes take on their way to the log. */
+  public long heapBytes() {
+    return (long) BYTES_PER_WINDOW * unlogged.size() + (long) BYTES_PER_CHANGE * changes.size();
   }
 
   public boolean isLogged() {

@@ -27,6 +27,8 @@ public final class Obligation {
   /** As a {@link #wakeBeat}: the next move of the clock's beat or of any watermark. */
   public static final long NEXT_MOVE = Long.MIN_VALUE;
 
+  private static final int BYTES = 200;
+
   /** An evaluation that has overrun its budget. */
   public static final class Background {
     public final LaneRule member;
@@ -134,6 +136,14 @@ public final class Obligation {
   Obligation(OpenKey key, int rule) {
     this.key = key;
     this.rule = rule;
+  }
+
+  /** About what it takes, with its places in the queues and its rounds of pulls. */
+  long heapBytes() {
+    return BYTES
+        + (pull == null ? 0 : pull.heapBytes())
+        + (newestPull == null ? 0 : newestPull.heapBytes())
+        + (queuedPull == null ? 0 : BYTES / 2);
   }
 
   /** Whether it waits for its turn. */

@@ -52,6 +52,9 @@ public final class OpenKey {
 
   private static final double NEARLY_A_HIT = 0.9;
 
+  private static final int BYTES = 800;
+  private static final int BYTES_PER_ALERT = 128;
+
   public final KeyState state;
   public final LargeKeyTransfer backlog;
 
@@ -133,6 +136,8 @@ public final class OpenKey {
   /** The seat of the site that pays for its being open, or -1. */
   int chargedSeat = -1;
 
+  long chargedBytes;
+
   SortedQueue.@Nullable Place<OpenKey> bySinceBeat;
 
   OpenKey(KeyState state, Origin origin) {
@@ -140,6 +145,15 @@ public final class OpenKey {
     this.origin = origin;
     this.backlog = new LargeKeyTransfer(state);
     obligations.add(ofAllRules);
+  }
+
+  /** About what it takes beside the key's state, with its places in the queues. */
+  long heapBytes() {
+    long bytes = BYTES + (fetch == null ? 0 : fetch.heapBytes());
+    for (int i = 0; i < obligations.size(); i++) {
+      bytes += obligations.get(i).heapBytes();
+    }
+    return bytes + (long) BYTES_PER_ALERT * (proposed.size() + exhibitsAskedMs.size());
   }
 
   /** Null if the key owes nothing that is particular to the rule with this id. */

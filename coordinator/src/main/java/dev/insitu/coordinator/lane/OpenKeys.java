@@ -2,15 +2,14 @@ package dev.insitu.coordinator.lane;
 
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyStateStore;
+import dev.insitu.coordinator.state.SeatBytes;
 import dev.insitu.coordinator.state.SiteId;
-import dev.insitu.coordinator.work.HeapUse;
 import dev.insitu.coordinator.work.ShardBatch;
 import dev.insitu.coordinator.work.SortedQueue;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Statement;
-import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -31,7 +30,10 @@ public final class OpenKeys {
   public final SortedQueue<OpenKey> inProgress = new SortedQueue<>();
   public final SortedQueue<OpenKey> onlyPending = new SortedQueue<>();
 
-  private int[] countBySeat = new int[0];
+  private final SeatBytes bySeat = new SeatBytes();
+
+  /** That of the keys which no site has spoken of too. */
+  private long heapBytes;
 
   OpenKeys(LaneState lane, KeyStateStore store) {
     this.lane = lane;
@@ -67,11 +69,14 @@ public final class OpenKeys {
     return beat >= Time.MAX_TIME ? OpenKey.NO_BEAT : beat;
   }
 
-  /** Adds the heap that the keys take for being open, to an array that is indexed by seat. */
-  public void addOpenBytes(long[] bySeat) {
-    for (int seat = 0; seat < Math.min(bySeat.length, countBySeat.length); seat++) {
-      bySeat[seat] += (long) HeapUse.OPEN_KEY_BYTES * countBySeat[seat];
-    }
+  /** About the heap that the keys take for being open. */
+  public long heapBytes() {
+    return heapBytes;
+  }
+
+  /** Adds the sites' parts of that to an array that is indexed by seat. */
+  public void addOpenBytes(long[] sums) {
+    bySeat.addTo(sums);
   }
 
   /** Opens the key of some statements that have been applied to its state. */
@@ -180,11 +185,12 @@ public final class OpenKeys {
       owed.ends = ends.hull(owed.ends);
       wake(owed);
     }
+    charge(key);
     return key;
   }
 
   /** The same for ends that have fallen due under a rule with SETTLE. A deadline runs for them. */
-  public void onDue(String name, LaneRule rule, Span ends, long sinceBeat) {
+  public OpenKey onDue(String name, LaneRule rule, Span ends, long sinceBeat) {
     OpenKey key = open(name, OpenKey.Origin.BULK);
     key.noteCause(OpenKey.Origin.BULK);
     key.sinceBeat = Math.min(key.sinceBeat, sinceBeat);
@@ -193,6 +199,8 @@ public final class OpenKeys {
     Obligation owed = key.owe(rule.id());
     owed.ends = ends.hull(owed.ends);
     wake(owed);
+    charge(key);
+    return key;
   }
 
   /** The same for ends that are listed as pending under a rule. */
@@ -312,19 +320,23 @@ public final class OpenKeys {
     key.bySinceBeat = SortedQueue.move(key.bySinceBeat, queue, key.sinceBeat, key);
   }
 
-  /** Charges the key to the site that now has the most of it. */
+  /** Charges the key, with what it owes now, to the site that has the most of it. */
   private void charge(OpenKey key) {
+    discharge(key);
+    key.chargedBytes = key.heapBytes();
+    heapBytes += key.chargedBytes;
     if (!key.state.parties().isEmpty()) {
-      discharge(key);
       key.chargedSeat = key.state.chargedSite().seat();
-      countBySeat = IntArrays.grow(countBySeat, key.chargedSeat + 1);
-      countBySeat[key.chargedSeat]++;
+      bySeat.add(key.chargedSeat, key.chargedBytes);
     }
   }
 
   private void discharge(OpenKey key) {
+    heapBytes -= key.chargedBytes;
     if (key.chargedSeat >= 0) {
-      countBySeat[key.chargedSeat]--;
+      bySeat.add(key.chargedSeat, -key.chargedBytes);
     }
+    key.chargedSeat = -1;
+    key.chargedBytes = 0;
   }
 }

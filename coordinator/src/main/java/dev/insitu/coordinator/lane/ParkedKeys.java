@@ -34,7 +34,11 @@ public final class ParkedKeys {
     /** It waits only for unheard sites. */
     PENDING,
     /** It waits for anything but a live turn. */
-    WAITING
+    WAITING,
+    /** It has queued for a live turn beyond its deadline, and its known events make no hit. */
+    DOUBTFUL,
+    /** The same, or it has yet to be weighed. */
+    QUEUED
   }
 
   private final LaneState lane;
@@ -81,12 +85,19 @@ public final class ParkedKeys {
       case COLD -> table.waitingFor(Blocker.REPLAY, Blocker.BACKLOG, Blocker.BEAT, Blocker.ANSWER);
       case PENDING -> table.waitingFor(Blocker.SITE);
       case WAITING -> table.waitingFor(Blocker.values());
+      case DOUBTFUL, QUEUED -> table.waitingFor(Blocker.TURN);
     };
   }
 
   private boolean isIn(Tier tier, OpenKey key) {
     EvaluationContext context = lane.context();
-    if (key.fresh != null || key.any(Obligation::isDue)) {
+    if (tier.compareTo(Tier.WAITING) > 0) {
+      long lateMs = context.nowMs() - Timeouts.ALERT_DEADLINE_MS;
+      return !key.holdsHit
+          && key.any(owed -> owed.isDue() && owed.sinceMs <= lateMs)
+          && !key.awaitsLookup()
+          && (tier == Tier.QUEUED || !key.ofAllRules.isDue());
+    } else if (key.fresh != null || key.any(Obligation::isDue)) {
       return tier == Tier.WAITING
           && !key.any(
               owed ->
@@ -101,7 +112,7 @@ public final class ParkedKeys {
               : !key.any(
                   owed -> owed.pending != null || owed.ends != null && !owed.isPostponed(context));
       case PENDING -> key.isOnlyPending();
-      case WAITING -> true;
+      case WAITING, DOUBTFUL, QUEUED -> true;
     };
   }
 
@@ -125,12 +136,20 @@ public final class ParkedKeys {
     return Span.hull(key.fresh, key.hull(owed -> Span.hull(owed.ends, owed.pending)));
   }
 
+  /** Closes a key of which only its ends must be kept, and returns whether it is one. */
+  boolean parkIfPossible(OpenKey key) {
+    boolean isPossible = onlyWaits(key) && !key.state.isPaged();
+    if (isPossible) {
+      park(key);
+    }
+    return isPossible;
+  }
+
   /** Closes a key that gets no lookup, and returns whether that was possible. */
   public boolean parkUntilLoaded(OpenKey key) {
-    if (!onlyWaits(key) || key.state.isPaged()) {
+    if (!parkIfPossible(key)) {
       return false;
     }
-    park(key);
     awaitsLoad = true;
     hasUnscanned = true;
     return true;

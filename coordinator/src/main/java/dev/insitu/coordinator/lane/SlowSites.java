@@ -159,7 +159,8 @@ public final class SlowSites {
         }
         return parts;
       }
-    } catch (WorkBudget.Exceeded overrun) {
+    } catch (RuntimeException stop) {
+      rule.noteStop(stop);
       // Any event then counts.
     }
     return key.sitesIn(span);

@@ -229,6 +229,11 @@ public final class Outbox {
     return bytes >= MANY_BYTES && !due.isEmpty();
   }
 
+  /** The heap of all parts that wait for room in the log. */
+  public synchronized long heldBytes() {
+    return byShard.stream().flatMapToLong(it -> it.heapBytesBySeat.values().longStream()).sum();
+  }
+
   /**
    * Adds the heap of a shard's parts that wait for room in the log, to an array that is indexed by
    * seat.

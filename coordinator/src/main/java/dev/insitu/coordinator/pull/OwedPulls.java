@@ -25,10 +25,16 @@ final class OwedPulls {
   /** So many rounds in a row are not lost by chance. */
   private static final int LEAST_ROUNDS = 4;
 
+  private static final int BYTES_PER_DEBT = 80;
+
   /** The first pull that a site has not met. */
   private record Debt(PullPlan plan, long sinceMs, int rounds) {}
 
   private final Map<SiteId, Debt> debts = new LinkedHashMap<>(0);
+
+  long heapBytes() {
+    return (long) BYTES_PER_DEBT * (1 + debts.size());
+  }
 
   /** Forgets the sites that have answered the last round, unless their answer was of no use. */
   void settle(RequestRound last, KeyState state, LaneRule rule, EvaluationContext context) {

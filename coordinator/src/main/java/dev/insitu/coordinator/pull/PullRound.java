@@ -46,6 +46,9 @@ public final class PullRound {
   /** Of a pattern's window, so many of the latest events are searched for steps. */
   private static final int MOST_STEPS_LOOKED_AT = 1 << 14;
 
+  /** With its plan. */
+  private static final int BYTES = 100;
+
   public final PullPlan plan;
   public final RequestRound requests;
 
@@ -217,7 +220,8 @@ public final class PullRound {
         if (context.hears(pushed.site()) && pushed.isWantedAsExhibit(rule, work)) {
           holders.add(pushed.site());
         }
-      } catch (WorkBudget.Exceeded overrun) {
+      } catch (RuntimeException stop) {
+        rule.noteStop(stop);
         break;
       }
     }
@@ -234,5 +238,10 @@ public final class PullRound {
         .distinct()
         .filter(context::hears)
         .toList();
+  }
+
+  /** About the heap that it takes, which grows with the sites that it asks. */
+  public long heapBytes() {
+    return BYTES + requests.heapBytes() + owed.heapBytes();
   }
 }

@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
 /** Requests about one key to some sites, until each has answered or is unheard. */
 public final class RequestRound {
   private static final int MOST_DOUBLINGS = 3;
+  private static final int BYTES = 200;
+  private static final int BYTES_PER_SITE = 40;
 
   private final Set<SiteId> unanswered = new HashSet<>();
   private final long askedMs;
@@ -28,6 +30,9 @@ public final class RequestRound {
   private boolean timedOut;
   private @Nullable LaneRule queuedFor;
 
+  /** Its table keeps the room for those that have answered. */
+  private final int asked;
+
   /** Sends the requests. Each try that timed out before doubles the time that this one gets. */
   RequestRound(
       Map<SiteId, ? extends Request> requests,
@@ -35,6 +40,7 @@ public final class RequestRound {
       int earlierTries,
       long nowMs,
       Consumer<ShardOutput> output) {
+    this.asked = requests.size();
     this.askedMs = nowMs;
     this.earlierTries = earlierTries;
     this.timeoutMs =
@@ -45,6 +51,11 @@ public final class RequestRound {
     unanswered.addAll(requests.keySet());
     requests.forEach(
         (site, request) -> output.accept(new ShardOutput.ToSite(site, request, urgent)));
+  }
+
+  /** About the most heap that it takes. */
+  public long heapBytes() {
+    return BYTES + (long) BYTES_PER_SITE * asked;
   }
 
   /**

@@ -121,7 +121,8 @@ public final class BlockReferences {
               .limit(reference.count())
               .toList();
       return !found.isEmpty() && referenceTo(found).equals(reference) ? found : List.of();
-    } catch (WorkBudget.Exceeded overrun) {
+    } catch (RuntimeException stop) {
+      rule.noteStop(stop);
       return List.of();
     }
   }

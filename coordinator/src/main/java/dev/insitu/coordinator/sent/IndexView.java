@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * goes costs only its own chunks, and a question only the sites that it is about.
  */
 final class IndexView {
+  private static final int BYTES_PER_TAG = 24;
+  private static final int BYTES_PER_CHUNK = 80;
+
   /** A chunk, and how many of its entries have been read. */
   static final class Followed {
     final SentIndex.Chunk chunk;
@@ -133,6 +136,10 @@ final class IndexView {
     Collections.rotate(unread, shard);
     unread.forEach(this::readOn);
     return isIntact;
+  }
+
+  long heapBytes() {
+    return (long) BYTES_PER_TAG * chunksByTag.size() + (long) BYTES_PER_CHUNK * followed.size();
   }
 
   /** The chunks that may have a key with this tag, of the sites that were last asked about. */

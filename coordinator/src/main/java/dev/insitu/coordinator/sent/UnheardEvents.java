@@ -90,6 +90,11 @@ public final class UnheardEvents {
     lastTrace = null;
   }
 
+  /** About the heap that this shard's view of the log's index takes. */
+  public long heapBytes() {
+    return view.heapBytes();
+  }
+
   /** Call it about once a second. */
   public void tick(EvaluationContext context) {
     if (!view.keep(context.unheard())) {

@@ -16,6 +16,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.verdict.LaneEvaluator;
 import dev.insitu.coordinator.verdict.Revisions;
 import dev.insitu.coordinator.work.BackgroundWork;
+import dev.insitu.coordinator.work.HeapUse;
 import dev.insitu.coordinator.work.OwedWork;
 import dev.insitu.coordinator.work.RescanRequest;
 import dev.insitu.coordinator.work.Scheduler;
@@ -147,7 +148,7 @@ final class ShardProcessor {
     this.queries =
         new QueryExecutor(
             lanes.values(), evaluators.values(), listed, owedReplay, environment, mailbox);
-    this.evictor = new KeyEvictor(id, environment, lanes);
+    this.evictor = new KeyEvictor(id, environment, lanes, this::bytesBesideLanes);
     this.copies = new ShardCopies(id, environment, lanes, progress, rescans);
     if (isCopy) {
       start.laggards().forEach(progress::inherit);
@@ -162,6 +163,14 @@ final class ShardProcessor {
       }
     }
     apply(first);
+  }
+
+  private long bytesBesideLanes() {
+    long bytes = coverage.heapBytes() + listed.heapBytes();
+    for (LaneEvaluator lane : evaluators.values()) {
+      bytes += lane.lister.heapBytes();
+    }
+    return bytes;
   }
 
   QueryExecutor queries() {
@@ -533,6 +542,8 @@ final class ShardProcessor {
       lane.collectCostly(costlyKeys);
     }
     environment.proposer().outbox().addHeldBytes(id, heldBytes);
+    HeapUse.layOnHeaviest(
+        heldBytes, lanes.values().stream().mapToLong(lane -> lane.due().heapBytes()).sum());
     if (workByRule.size()
         > lanes.values().stream().mapToInt(lane -> lane.lane().members().size()).sum()) {
       workByRule.keySet().retainAll(environment.alertLog().ruleSet().held().names());

@@ -237,7 +237,10 @@ final class ShardProgress {
     long beat =
         lanes.stream()
             .mapToLong(
-                lane -> Math.min(lane.parked().sinceBeat(), lane.coverage().deferred().sinceBeat()))
+                lane ->
+                    Math.min(
+                        Math.min(lane.parked().sinceBeat(), lane.due().spilledSinceBeat()),
+                        lane.coverage().deferred().sinceBeat()))
             .reduce(Math.min(received.beat(), rescanSinceBeat), Math::min);
     Map<String, Long> laggards = new TreeMap<>(received.laggards());
     owedSinceBeat.forEach((site, since) -> laggards.merge(site.name(), since, Math::min));

@@ -14,6 +14,12 @@ import org.jspecify.annotations.Nullable;
  * of every further event, so a key with many events takes a light one without a look at the others.
  */
 final class Distance {
+  private static final int BYTES = 96;
+
+  // A headroom keeps a chance and an amount for each event, and the corners of two curves.
+  private static final int HEADROOM_BYTES = 256;
+  private static final int HEADROOM_BYTES_PER_EVENT = 16;
+
   final int rule;
 
   /** It counts no event before this instant. */
@@ -26,6 +32,8 @@ final class Distance {
 
   /** That of the events with which it began. Null if their weight ruled a hit out by itself. */
   private Filter.@Nullable Headroom headroom;
+
+  private long headroomBytes;
 
   /** How much of that the later events have used up. */
   private double used;
@@ -54,6 +62,8 @@ final class Distance {
             && known.get(known.size() - 1).time() - known.get(0).time() > 3 * rule.withinMs() / 2;
     if (distance.part + unseenPart >= KeyWeigher.WHOLE) {
       distance.headroom = isWide ? Filter.Headroom.NONE : rule.headroom(known, work);
+      distance.headroomBytes =
+          isWide ? 0 : HEADROOM_BYTES + (long) HEADROOM_BYTES_PER_EVENT * known.size();
       distance.unchangedUntilMs = known.isEmpty() ? Time.MAX_TIME : known.get(0).time();
     }
     return distance;
@@ -75,6 +85,11 @@ final class Distance {
   /** Whether weighing the events from this instant on anew would tell no more than it does. */
   boolean isCurrentFrom(long timeMs) {
     return timeMs <= unchangedUntilMs;
+  }
+
+  /** About the most that it takes, beside the events themselves. */
+  long heapBytes() {
+    return BYTES + headroomBytes;
   }
 
   boolean hasHeadroom() {

@@ -346,7 +346,11 @@ public final class KeyState {
     for (Party party : parties) {
       units += party.unitsOfTerms();
     }
-    return units * KeyStateStore.OBJECT_BYTES;
+    long bytes = units * KeyStateStore.OBJECT_BYTES;
+    for (Distance distance : distances) {
+      bytes += distance.heapBytes();
+    }
+    return bytes;
   }
 
   /**

@@ -56,7 +56,8 @@ public final class KeyWeigher {
         isClear = distance.rulesOut(rule, unseen, work);
         known = distance.part();
       }
-    } catch (WorkBudget.Exceeded overrun) {
+    } catch (RuntimeException stop) {
+      rule.noteStop(stop);
       isClear = false;
     }
     key.notable |= claimed + known + mostAllowed >= WHOLE;
@@ -70,7 +71,8 @@ public final class KeyWeigher {
       if (kept != null && kept.rulesOut(rule, 0, WorkBudget.of(MOST_UNITS / 4))) {
         return false;
       }
-    } catch (WorkBudget.Exceeded overrun) {
+    } catch (RuntimeException stop) {
+      rule.noteStop(stop);
       return false;
     }
     return Double.isInfinite(nearness(key, rule, ends, isAlerted));
@@ -111,7 +113,8 @@ public final class KeyWeigher {
           most = Math.max(most, Math.min(1, part));
         }
       }
-    } catch (WorkBudget.Exceeded overrun) {
+    } catch (RuntimeException stop) {
+      rule.noteStop(stop);
       return most;
     }
     return most;
@@ -121,14 +124,16 @@ public final class KeyWeigher {
   public static double partAt(KeyState key, Lane lane, long timeMs) {
     WorkBudget work = WorkBudget.of(MOST_UNITS / 4);
     double most = 0;
-    try {
-      for (PushedEvent pushed : PushedEvent.between(key.eventsFrom(timeMs), timeMs, timeMs)) {
-        for (LaneRule rule : lane.members()) {
+    List<PushedEvent> events = PushedEvent.between(key.eventsFrom(timeMs), timeMs, timeMs);
+    for (LaneRule rule : lane.members()) {
+      try {
+        for (PushedEvent pushed : events) {
           most = Math.max(most, pushed.countsFor(rule, work) ? rule.partOfHit(pushed.event()) : 0);
         }
+      } catch (RuntimeException stop) {
+        rule.noteStop(stop);
+        return most;
       }
-    } catch (WorkBudget.Exceeded overrun) {
-      return most;
     }
     return most;
   }
@@ -162,6 +167,7 @@ public final class KeyWeigher {
         && PushedEvent.indexOf(newer, span.lastMs() + 1) == newer.size()) {
       key.distances.removeIf(earlier -> earlier.rule == rule.id());
       key.distances.add(distance);
+      key.onChange.run();
     }
     return distance;
   }
@@ -210,7 +216,8 @@ public final class KeyWeigher {
       for (int i = 0; i < pushed.size() && part < 1; i++) {
         part += pushed.get(i).countsFor(rule, work) ? rule.partOfHit(pushed.get(i).event()) : 0;
       }
-    } catch (WorkBudget.Exceeded overrun) {
+    } catch (RuntimeException stop) {
+      rule.noteStop(stop);
       return part + 1;
     }
     return part;

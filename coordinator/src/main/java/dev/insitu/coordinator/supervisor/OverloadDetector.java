@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Tells sites to slow their heaviest sources down when a site's reports arrive late, when keys or
@@ -54,7 +55,7 @@ public final class OverloadDetector {
     boolean late;
   }
 
-  private final long budgetBytes;
+  private final LongSupplier budget;
   private final Topology topology;
   private final SiteIds sites;
   private final int mostHalvings;
@@ -69,8 +70,8 @@ public final class OverloadDetector {
   /** It rises with each round that ends behind, and falls with each other one. */
   private int roundsBehind;
 
-  public OverloadDetector(long budgetBytes, Topology topology, SiteIds sites) {
-    this.budgetBytes = budgetBytes;
+  public OverloadDetector(LongSupplier budget, Topology topology, SiteIds sites) {
+    this.budget = budget;
     this.topology = topology;
     this.sites = sites;
     int leastRate =
@@ -122,7 +123,8 @@ public final class OverloadDetector {
       addDelayed(isShared, toRate, leastRates);
     }
     long heldBytes = shards.stream().mapToLong(ShardStats::totalHeldBytes).sum();
-    addOverBudget(shards, heldBytes, leastRates);
+    long budgetBytes = budget.getAsLong();
+    addOverBudget(shards, heldBytes, budgetBytes, leastRates);
     leastRates.forEach((site, rate) -> send.accept(site, new Message.Backpressure(rate)));
     Set<SiteId> late = new HashSet<>(traffic.keySet());
     late.removeIf(site -> !Objects.requireNonNull(traffic.get(site)).late);
@@ -154,7 +156,7 @@ public final class OverloadDetector {
 
   /** The sites with less than an equal share may still fill it, which adds at most one budget. */
   private void addOverBudget(
-      List<ShardStats> shards, long heldBytes, Map<SiteId, Integer> leastRates) {
+      List<ShardStats> shards, long heldBytes, long budgetBytes, Map<SiteId, Integer> leastRates) {
     Message.Backpressure pressure =
         heldBytes > HARD_LIMIT * budgetBytes
             ? Message.Backpressure.MEMORY_FULL

@@ -61,6 +61,9 @@ public final class LaneEvaluator {
   /** What a turn costs in which a large key only writes some of its events to the disk. */
   private static final long UNITS_PER_WRITING = BackgroundWork.INLINE_UNITS;
 
+  /** An evaluation that has failed is tried again after this. */
+  private static final long RETRY_MS = 30_000;
+
   public final LaneState state;
   public final PendingLister lister;
   public final KeysInProgress inProgress;
@@ -130,6 +133,7 @@ public final class LaneEvaluator {
 
   public void tick() {
     state.floods().poll(state, environment.memory());
+    state.busyKeys().tick(state.context());
     inProgress.tick();
     wakeAfterLapse();
 
@@ -137,6 +141,17 @@ public final class LaneEvaluator {
       if (owed.background != null && deletedRules.mayGiveUp(owed.key, owed.background)) {
         owed.cancelBackground();
         open.wake(owed);
+      } else if (owed.background != null
+          && owed.background.work.hasFailed()
+          && Math.abs(state.context().nowMs() - owed.background.sinceMs) >= RETRY_MS) {
+        owed.ends = Span.hull(owed.cancelBackground(), owed.ends);
+        open.wake(owed);
+      }
+    }
+    for (LaneRule rule : state.lane().members()) {
+      RuntimeException failure = rule.takeFailure();
+      if (failure != null) {
+        environment.workers().onFailure(rule.rule().name(), failure);
       }
     }
   }

@@ -40,6 +40,8 @@ public final class PendingLister {
   /** Removing a window costs little. */
   private static final int ROWS_PER_STEP = 256;
 
+  private static final int BYTES_PER_CHANGE = 144;
+
   /** One key under one member of the lane. */
   private record Subject(int rule, String key) {
     @Override
@@ -112,6 +114,11 @@ public final class PendingLister {
         .merge(rule.id(), ends, (one, more) -> one.hull(more));
   }
 
+  /** About the heap that the windows take which have yet to be listed. */
+  public long heapBytes() {
+    return (long) BYTES_PER_CHANGE * (changed.size() + awaited.size());
+  }
+
   public boolean hasDue() {
     return !changed.isEmpty();
   }
@@ -180,7 +187,8 @@ public final class PendingLister {
       try {
         found = find(rule, key, new Span(ends.firstMs(), lastMs), work);
         key.holdsHit |= found.stream().anyMatch(window -> ListedWindows.isHit(rule, window));
-      } catch (WorkBudget.Exceeded overrun) {
+      } catch (RuntimeException stop) {
+        rule.noteStop(stop);
         listAsEvaluating(rule, key, ends);
         return ends.lastMs();
       }

@@ -36,6 +36,13 @@ import org.jspecify.annotations.Nullable;
  * the background.
  */
 final class RuleEvaluator {
+  /** How an evaluation without some sites has ended. */
+  private enum Try {
+    ACTED,
+    IN_VAIN,
+    STOPPED
+  }
+
   final SiteRequests requests;
   final ProposedAlerts proposals;
 
@@ -154,17 +161,26 @@ final class RuleEvaluator {
     KeyEvaluation.Input input =
         input(owed.key, member, ends, member.isPreparing() || isNext && mayRaise(owed.key, member));
     WorkBudget work = WorkBudget.of(budget);
-    try {
-      Decision decision = state.busyKeys().decide(owed.key.state, input, work);
-      if (decision == null) {
-        decision = PausedKeySplitter.decide(input, resumedMs(owed.key, member), work);
-      }
-      act(owed, input, decision, context);
-    } catch (WorkBudget.Exceeded overrun) {
+    Decision decision = decideAtOnce(owed.key, input, work);
+    if (decision == null) {
       moveToBackground(owed, input);
+    } else {
+      act(owed, input, decision, context);
     }
     workByRule.merge(member.rule().name(), work.spent(), Long::sum);
     return extra.spent() + work.spent();
+  }
+
+  /** Null if it overruns the budget, or fails. */
+  private @Nullable Decision decideAtOnce(OpenKey key, KeyEvaluation.Input input, WorkBudget work) {
+    LaneRule member = input.key().rule();
+    try {
+      Decision known = state.busyKeys().decide(key.state, input, work);
+      return known != null ? known : PausedKeySplitter.decide(input, resumedMs(key, member), work);
+    } catch (RuntimeException stop) {
+      member.noteStop(stop);
+      return null;
+    }
   }
 
   private void awaitAnswers(Obligation owed, Span ends) {
@@ -198,16 +214,15 @@ final class RuleEvaluator {
 
   private boolean goOnWithoutAny(
       List<Set<SiteId>> choices, Obligation owed, LaneRule member, Span ends, WorkBudget work) {
-    try {
-      for (Set<SiteId> slow : choices) {
-        if (goOnWithout(slow, owed, member, ends, work)) {
-          return true;
-        }
+    for (Set<SiteId> slow : choices) {
+      Try outcome = goOnWithout(slow, owed, member, ends, work);
+      if (outcome == Try.STOPPED) {
+        return goOnInBackground(choices.get(choices.size() - 1), owed, member, ends);
+      } else if (outcome == Try.ACTED) {
+        return true;
       }
-      return false;
-    } catch (WorkBudget.Exceeded overrun) {
-      return goOnInBackground(choices.get(choices.size() - 1), owed, member, ends);
     }
+    return false;
   }
 
   /** A costly key gets one try, without the slow sites that have no part in any of its windows. */
@@ -224,28 +239,34 @@ final class RuleEvaluator {
   }
 
   /**
-   * Acts on what the other sites prove while some are slow or left out for the rule, and returns
-   * whether there is any such thing. If not, the key is evaluated with all sites, as of the rule's
-   * watermark, so that the backlog is worked off in order.
+   * Acts on what the other sites prove while some are slow or left out for the rule. If there is no
+   * such thing, the key is evaluated with all sites, as of the rule's watermark, so that the
+   * backlog is worked off in order.
    */
-  private boolean goOnWithout(
+  private Try goOnWithout(
       Set<SiteId> slow, Obligation owed, LaneRule member, Span ends, WorkBudget work) {
     OpenKey key = owed.key;
     EvaluationContext context = state.slowSites().without(member, slow);
     if (context == null
         || key.state.parties().stream().noneMatch(party -> context.hears(party.site))
         || !mayRaise(key, member)) {
-      return false;
+      return Try.IN_VAIN;
     }
     KeyEvaluation.Input input = input(key, member, ends, true, owed.pull, context);
-    Decision decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
+    Decision decision;
+    try {
+      decision = PausedKeySplitter.decide(input, resumedMs(key, member), work);
+    } catch (RuntimeException stop) {
+      member.noteStop(stop);
+      return Try.STOPPED;
+    }
     if (decision.isUrgent()) {
       owed.goesOn = true;
       owed.goesOnWithout = slow;
       open.table.take(owed);
       act(owed, input, decision.withoutPending(), context);
     }
-    return decision.isUrgent();
+    return decision.isUrgent() ? Try.ACTED : Try.IN_VAIN;
   }
 
   private long resumedMs(OpenKey key, LaneRule member) {
@@ -301,7 +322,7 @@ final class RuleEvaluator {
 
     long resumedMs = resumedMs(owed.key, member);
     costly.work.start(
-        member.rule(),
+        member,
         work -> PausedKeySplitter.decide(input, resumedMs, work),
         decision -> finish(owed, costly, input, decision),
         environment.workers(),

@@ -240,7 +240,8 @@ public final class WindowFetch {
     try {
       return recalling(pushed(), recalled).stream()
           .anyMatch(event -> sites.contains(event.site()) && event.countsFor(member, work));
-    } catch (WorkBudget.Exceeded overrun) {
+    } catch (RuntimeException stop) {
+      member.noteStop(stop);
       return true;
     }
   }
@@ -459,11 +460,12 @@ public final class WindowFetch {
         };
     try {
       return work.apply(WorkBudget.of(BackgroundWork.INLINE_UNITS));
-    } catch (WorkBudget.Exceeded overrun) {
+    } catch (RuntimeException stop) {
+      member.noteStop(stop);
       foundComplete = complete;
       background = new BackgroundWork();
       background.start(
-          member.rule(),
+          member,
           work,
           found -> {
             background = null;

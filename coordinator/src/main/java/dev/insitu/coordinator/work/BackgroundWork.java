@@ -1,6 +1,6 @@
 package dev.insitu.coordinator.work;
 
-import dev.insitu.rules.Rule;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.Cost;
 import java.util.concurrent.Executor;
@@ -25,10 +25,15 @@ public final class BackgroundWork {
 
   private final AtomicLong spent = new AtomicLong();
   private volatile boolean cancelled;
+  private volatile boolean failed;
 
-  /** The outcome is handed over on the shard's thread, unless the work is cancelled first. */
+  /** The outcome is handed over on the shard's thread, unless the work is cancelled, or fails. */
   public <T> void start(
-      Rule rule, Function<WorkBudget, T> work, Consumer<T> then, Workers workers, Executor shard) {
+      LaneRule rule,
+      Function<WorkBudget, T> work,
+      Consumer<T> then,
+      Workers workers,
+      Executor shard) {
     start(
         1,
         rule,
@@ -47,18 +52,23 @@ public final class BackgroundWork {
     cancelled = true;
   }
 
+  /** Whether it has met a bug, or had no room. It then has no outcome. */
+  public boolean hasFailed() {
+    return failed;
+  }
+
   /** The units spent since the last call. */
   public long takeSpent() {
     return spent.getAndSet(0);
   }
 
   private <T> void start(
-      int level, Rule rule, Function<WorkBudget, T> work, Consumer<T> then, Workers workers) {
+      int level, LaneRule rule, Function<WorkBudget, T> work, Consumer<T> then, Workers workers) {
     long units = level == LAST_LEVEL ? Long.MAX_VALUE : INLINE_UNITS << GROWTH_BITS * level;
-    long mostBytes = WorkBudget.mostBytes(units, Cost.windowBytes(rule));
+    long mostBytes = WorkBudget.mostBytes(units, Cost.windowBytes(rule.rule()));
     workers.executeCostly(
         level,
-        rule.name(),
+        rule.rule().name(),
         new Workers.CostlyTask() {
           private @Nullable T outcome;
 
@@ -69,21 +79,28 @@ public final class BackgroundWork {
 
           @Override
           public long run() {
-            WorkBudget budget = new WorkBudget(units, () -> cancelled);
+            WorkBudget budget = new WorkBudget(units, () -> cancelled, this::requireRoom);
             try {
               outcome = cancelled ? null : work.apply(budget);
-            } catch (WorkBudget.Exceeded overrun) {
-              outcome = null;
+            } catch (RuntimeException stop) {
+              rule.noteStop(stop);
+              failed = !(stop instanceof WorkBudget.Exceeded);
             }
             spent.addAndGet(budget.spent());
             return budget.spent();
+          }
+
+          private void requireRoom(long stepUnits) {
+            if (!workers.hasRoomFor(this, WorkBudget.mostBytes(stepUnits, mostBytes))) {
+              throw new IllegalStateException("a key's table of totals does not fit the heap");
+            }
           }
 
           @Override
           public void finish() {
             if (outcome != null) {
               then.accept(outcome);
-            } else if (!cancelled) {
+            } else if (!cancelled && !failed) {
               start(level + 1, rule, work, then, workers);
             }
           }

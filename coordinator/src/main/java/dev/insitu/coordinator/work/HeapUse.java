@@ -4,6 +4,7 @@ import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.cluster.Shards;
+import java.util.Arrays;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Collectors;
@@ -15,11 +16,8 @@ import java.util.stream.IntStream;
  * use.
  */
 public final class HeapUse {
-  /** About what an open key takes beside the key's state, with its places in the queues. */
+  /** About what an open key takes beside the key's state, if it waits under one rule. */
   public static final int OPEN_KEY_BYTES = 1280;
-
-  /** About what the lookup of a parked key takes in the queues. */
-  private static final int LOOKUP_BYTES = 96;
 
   private record Part(long[] bySeat, long bytes) {
     static final Part NONE = new Part(new long[0], 0);
@@ -31,19 +29,21 @@ public final class HeapUse {
     IntStream.range(0, Shards.COUNT).forEach(this::forget);
   }
 
-  /** The lookups of parked keys are laid on the site that holds the most. */
-  public void note(int shard, long[] bySeat, int lookups) {
-    long bytes = 0;
+  /** The shard takes so many bytes, of which the array has the sites' own parts. */
+  public void note(int shard, long[] bySeat, long bytes) {
+    layOnHeaviest(bySeat, bytes - Arrays.stream(bySeat).sum());
+    parts.set(shard, new Part(bySeat, bytes));
+  }
+
+  /** What belongs to no site is laid on the one that holds the most. */
+  public static void layOnHeaviest(long[] bySeat, long bytes) {
     int heaviest = 0;
     for (int seat = 0; seat < bySeat.length; seat++) {
-      bytes += bySeat[seat];
       heaviest = bySeat[seat] > bySeat[heaviest] ? seat : heaviest;
     }
     if (bySeat.length > 0) {
-      bySeat[heaviest] += (long) LOOKUP_BYTES * lookups;
-      bytes += (long) LOOKUP_BYTES * lookups;
+      bySeat[heaviest] += bytes;
     }
-    parts.set(shard, new Part(bySeat, bytes));
   }
 
   /** About what it takes to open a key that has no state yet. */

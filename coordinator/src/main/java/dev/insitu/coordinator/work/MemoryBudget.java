@@ -9,11 +9,15 @@ import dev.insitu.coordinator.state.SpillArea;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /**
  * The heap that a coordinator may fill with what it knows of keys. Sources are refused once it is
  * all used by recent keys, and the {@code KeyEvictor} moves others to the disk. Large keys stop
- * growing well before that, so that they are never the reason. Safe for concurrent use.
+ * growing well before that, so that they are never the reason.
+ *
+ * <p>What counts against it is estimated. If the real heap fills all the same, the budget shrinks
+ * until that has room, and then grows back slowly. Safe for concurrent use.
  */
 public final class MemoryBudget {
   /** Large keys grow only while less than this share of the budget is used. */
@@ -36,7 +40,15 @@ public final class MemoryBudget {
   /** With a smaller one, a single honest message might never fit. */
   public static final long LEAST_QUOTA_BYTES = 32 << 20;
 
-  private final long bytes;
+  /** A full heap shrinks the budget to no less than one part in so many. */
+  private static final int MOST_SHRINKING = 16;
+
+  /** It grows back within so many updates, and so is slow to fill the heap again. */
+  private static final int UPDATES_TO_GROW = 256;
+
+  private final long wholeBytes;
+  private volatile long bytes;
+  private volatile BooleanSupplier isHeapFull = () -> false;
   private final int eventsOfOneKey;
   private final SpillArea spillArea;
   private final PageStore store;
@@ -76,6 +88,7 @@ public final class MemoryBudget {
 
   public MemoryBudget(long bytes, int eventsOfOneKey, KeyDisk disk, PageStore store) {
     this.spillArea = new SpillArea(disk);
+    this.wholeBytes = bytes;
     this.bytes = bytes;
     this.store = store;
     this.eventsOfOneKey = eventsOfOneKey;
@@ -86,7 +99,7 @@ public final class MemoryBudget {
    * verdicts take up to a quarter of the heap. The rest is for alerts and the collector. A backlog
    * may take twice the budget, which in a small heap must still leave the fixed part.
    */
-  public static long bytesFor(long heapBytes) {
+  private static long bytesFor(long heapBytes) {
     return Math.min(heapBytes / 5 * 2, Math.max(heapBytes / 4, (heapBytes - FIXED_BYTES) / 2));
   }
 
@@ -97,6 +110,13 @@ public final class MemoryBudget {
     return new MemoryBudget(bytesFor(heapBytes), disk, store).withLeastQuota(LEAST_QUOTA_BYTES / 2);
   }
 
+  /** The test tells whether the real heap is nearly full. */
+  public MemoryBudget shrinkingWhile(BooleanSupplier test) {
+    isHeapFull = test;
+    return this;
+  }
+
+  /** What it is now. */
   public long bytes() {
     return bytes;
   }
@@ -106,14 +126,24 @@ public final class MemoryBudget {
     return Math.max(leastQuotaBytes, bytes);
   }
 
+  /** The same unless it has shrunk. Credit that has been granted by it must be honoured. */
+  public long wholeQuotaBytes() {
+    return Math.max(leastQuotaBytes, wholeBytes);
+  }
+
   /** Call it before the budget is used. */
   public MemoryBudget withLeastQuota(long quotaBytes) {
     leastQuotaBytes = quotaBytes;
     return this;
   }
 
-  /** Notes what all shards hold now. */
+  /** Notes what all shards hold now. Call it about once a second, from one thread. */
   public void update(List<ShardStats> shards) {
+    // With twice the budget in use, every key that can leave the heap does.
+    bytes =
+        isHeapFull.getAsBoolean()
+            ? Math.max(wholeBytes / MOST_SHRINKING, Math.min(bytes, use.totalBytes() / 2))
+            : bytes + Math.min(wholeBytes - bytes, 1 + wholeBytes / UPDATES_TO_GROW);
     heldBytes.set(shards.stream().mapToLong(ShardStats::totalHeldBytes).sum());
     updatesUntilTrial.updateAndGet(left -> Math.max(0, left - 1));
   }

@@ -10,7 +10,8 @@ import java.util.Map;
  * One shard's sizes and delays, for monitoring and backpressure.
  *
  * @param parkedKeys those of the open keys that are put away for want of heap, or of a lookup
- * @param heldBytes about how much heap each site's statements take, indexed by seat
+ * @param heldBytes about how much heap each site's statements and waiting windows take, indexed by
+ *     seat
  * @param pulls by lane and rule, how many pulls were made since the shard was taken over
  * @param workByRule the units of a {@link WorkBudget} that each rule has spent since then
  * @param delayMs for how long the oldest batch or live key has been waiting for its turn

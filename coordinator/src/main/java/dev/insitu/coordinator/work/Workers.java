@@ -32,4 +32,17 @@ public interface Workers {
    * not hold up those of a lower one. Within a level the rules take turns.
    */
   void executeCostly(int level, String rule, CostlyTask task);
+
+  /** Whether a task that is running may take so much more of the heap. */
+  default boolean hasRoomFor(CostlyTask task, long bytes) {
+    return true;
+  }
+
+  /**
+   * Some key's evaluation has failed. Its windows stay undecided, and are tried again until they
+   * expire into a gap. A test ends here.
+   */
+  default void onFailure(String rule, RuntimeException cause) {
+    throw cause;
+  }
 }

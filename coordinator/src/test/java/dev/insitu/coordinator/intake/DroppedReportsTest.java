@@ -89,7 +89,7 @@ class DroppedReportsTest implements Workers {
           recovery,
           new GapTracker(TOPOLOGY, log, proposer, streams),
           new FilterPlanner(SITES, log, proposer),
-          new OverloadDetector(1 << 30, TOPOLOGY, SITES));
+          new OverloadDetector(() -> 1 << 30, TOPOLOGY, SITES));
 
   @Test
   void everyEventIsLoggedWhileTheLogKeepsUp() {

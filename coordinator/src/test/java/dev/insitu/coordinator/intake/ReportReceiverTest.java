@@ -88,7 +88,7 @@ class ReportReceiverTest implements Workers {
           recovery,
           gaps,
           new FilterPlanner(SITES, log, proposer),
-          new OverloadDetector(1 << 30, TOPOLOGY, SITES));
+          new OverloadDetector(() -> 1 << 30, TOPOLOGY, SITES));
 
   /** The age of the oldest unsettled event, as the site's scans tell it. */
   private int unsettledMinutes;

@@ -23,7 +23,7 @@ class OverloadDetectorTest {
           500);
   private static final SiteIds SITES = new SiteIds(TOPOLOGY);
 
-  private final OverloadDetector detector = new OverloadDetector(1 << 30, TOPOLOGY, SITES);
+  private final OverloadDetector detector = new OverloadDetector(() -> 1 << 30, TOPOLOGY, SITES);
   private long nowMs;
 
   @Test

@@ -9,6 +9,7 @@ import dev.insitu.rules.probability.Cost;
 import dev.insitu.rules.probability.patterns.PatternEvidence;
 import dev.insitu.rules.probability.predicates.PartialTest;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,9 @@ final class CompiledRule {
   final List<Filter> allFilters;
 
   final @Nullable StepComparison comparison;
+
+  /** What an evaluation has thrown, until that is reported. */
+  final AtomicReference<@Nullable RuntimeException> failure = new AtomicReference<>();
 
   private final Rule rule;
 

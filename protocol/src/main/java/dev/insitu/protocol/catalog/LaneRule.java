@@ -16,6 +16,7 @@ import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.filters.StepComparison;
 import dev.insitu.rules.probability.patterns.PatternEvidence;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -160,6 +161,24 @@ public final class LaneRule {
 
   public Evaluator evaluator() {
     return evaluator;
+  }
+
+  /**
+   * Call it with whatever has stopped some work on a key's events, and then go on as if that had
+   * overrun its budget. Both teams and every successor would meet the same key, so a bug must not
+   * end the node. A disk that fails is this node's own, and still does.
+   */
+  public void noteStop(RuntimeException cause) {
+    if (cause instanceof UncheckedIOException) {
+      throw cause;
+    } else if (!(cause instanceof WorkBudget.Exceeded)) {
+      compiled.failure.set(cause);
+    }
+  }
+
+  /** The last such bug, unless it has been taken before. */
+  public @Nullable RuntimeException takeFailure() {
+    return compiled.failure.get() == null ? null : compiled.failure.getAndSet(null);
   }
 
   public Judge judge() {

@@ -3,7 +3,6 @@ package dev.insitu.server.coordinator;
 import dev.insitu.alertlog.catalog.RuleSet;
 import dev.insitu.coordinator.Coordinator;
 import dev.insitu.coordinator.dispatch.Progress;
-import dev.insitu.coordinator.work.MemoryBudget;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.SiteList;
 import dev.insitu.rules.Shadow;
@@ -26,8 +25,6 @@ final class CoordinatorMonitor {
   private static final String FILES_DISAGREE =
       "the coordinators' rules files differ, and the cluster starts only once most of them have the same";
   static final String NO_ACTIVE_LOCATION = "no location of coordinators is known to be active";
-
-  private static final long BUDGET_BYTES = MemoryBudget.bytesFor(Runtime.getRuntime().maxMemory());
 
   private final NodeRuntime runtime;
   private final AlertLogService logService;
@@ -76,7 +73,10 @@ final class CoordinatorMonitor {
     detection = new DetectionMetrics(metrics, runtime::monotonicMs);
     actions = new ActionMonitor(logService.state(), metrics.registry());
     metrics.onCopy(this::sampleLags);
-    ShardMetrics.describe(metrics, coordinator, BUDGET_BYTES);
+    ShardMetrics.describe(metrics, coordinator);
+    // The cores only estimate their memory, and are held to what is measured.
+    coordinator.memory().shrinkingWhile(runtime.heap()::isFull);
+    workers.measureRoomBy(runtime.heap()::hasRoomFor);
     metrics.coreGauge(
         "insitu_alert_log_loss_timestamp_seconds",
         "When the log was last found to have been restored or emptied, or 0",
@@ -185,6 +185,7 @@ final class CoordinatorMonitor {
     return coordinator.liveness().isDrained()
         ? Optional.of("it is drained, and can be stopped and removed")
         : Stream.of(
+                workers.warning(),
                 lags.warning(),
                 actions.warning(runtime.nowMs()).filter(any -> active),
                 whyFileIsBehind(),

@@ -10,7 +10,7 @@ import java.util.function.ToLongFunction;
 final class ShardMetrics {
   private ShardMetrics() {}
 
-  static void describe(NodeMetrics metrics, Coordinator coordinator, long budgetBytes) {
+  static void describe(NodeMetrics metrics, Coordinator coordinator) {
     metrics.coreGauge(
         "insitu_coordinator_shards",
         "Shards that it owns, of " + Shards.COUNT,
@@ -27,14 +27,16 @@ final class ShardMetrics {
         "insitu_coordinator_keys", "Keys known", () -> total(coordinator, ShardStats::keys));
     metrics.coreGauge(
         "insitu_coordinator_held_bytes",
-        "Their estimated memory",
-        () -> total(coordinator, ShardStats::totalHeldBytes));
+        "Their estimated memory, with their undecided windows",
+        coordinator::heldBytes);
     metrics.coreGauge(
         "insitu_coordinator_spilled_bytes",
         "What the keys that it has moved to its disk would add to that",
         coordinator::spilledBytes);
     metrics.coreGauge(
-        "insitu_coordinator_budget_bytes", "Above this, sites are throttled", () -> budgetBytes);
+        "insitu_coordinator_budget_bytes",
+        "Above this, sites are throttled",
+        coordinator.memory()::bytes);
     metrics.coreGauge(
         "insitu_coordinator_open_keys",
         "Keys being evaluated",

@@ -23,6 +23,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,8 @@ final class WorkerPool implements Workers, TableMemory, AutoCloseable {
   private final ExecutorService background =
       Executors.newCachedThreadPool(new DefaultThreadFactory("costly", true));
   private long turnsTaken;
+  private volatile LongPredicate heapHasRoom = bytes -> true;
+  private final FailedEvaluations failures = new FailedEvaluations();
   private final BlockedThreads blocked = new BlockedThreads();
   private final Map<Integer, Level> levels = new ConcurrentHashMap<>();
 
@@ -137,6 +140,28 @@ final class WorkerPool implements Workers, TableMemory, AutoCloseable {
   /** Call it often, and from one thread. */
   void watch(long monotonicMs) {
     blocked.poll(monotonicMs);
+    failures.poll(monotonicMs);
+  }
+
+  /** Call it before the pool is used. The test tells whether the real heap has so much room. */
+  void measureRoomBy(LongPredicate test) {
+    heapHasRoom = test;
+  }
+
+  /** The others have had their memory set aside. */
+  @Override
+  public boolean hasRoomFor(CostlyTask task, long bytes) {
+    return task.mostBytes() <= (long) allPermits * BYTES_PER_PERMIT || heapHasRoom.test(bytes);
+  }
+
+  @Override
+  public void onFailure(String rule, RuntimeException cause) {
+    failures.note(rule, cause);
+  }
+
+  /** Any thread may ask. */
+  Optional<String> warning() {
+    return failures.warning();
   }
 
   /** Any thread may ask. */

@@ -98,6 +98,18 @@ public final class LiveHeap {
     return full;
   }
 
+  /**
+   * Whether so much more can be taken now. It measures anew, and collects fully before it says no.
+   * So ask only for what might not fit.
+   */
+  public boolean hasRoomFor(long moreBytes) {
+    if (survivingBytes.getAsLong() + moreBytes <= limitBytes * SUSPECT) {
+      return true;
+    }
+    collectFully.run();
+    return survivingBytes.getAsLong() + moreBytes <= limitBytes * FULL;
+  }
+
   Optional<String> warning() {
     return full
         ? Optional.of("over three quarters of its heap stay in use after a full collection")

@@ -4,14 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.work.Workers;
 import dev.insitu.rules.WorkBudget;
-import dev.insitu.testing.KnownBug;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Clients' evaluations and live work share one allowance for their tables. */
 @Timeout(60)
@@ -91,17 +89,23 @@ class TableMemoryTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
-  void liveWorkWhoseTableExceedsTheHeapDoesNotGetIt() {
-    CompletableFuture<Void> tooLarge = new CompletableFuture<>();
-    CompletableFuture<Void> next = new CompletableFuture<>();
+  void liveWorkWhoseTableExceedsItsRoomTakesOnlyWhatTheHeapHas() {
+    pool.measureRoomBy(bytes -> bytes <= ROOM_BYTES / 2);
 
-    // The room is a quarter of the heap, and a level of this pool has one thread.
-    startLiveWork(8 * ROOM_BYTES, () -> tooLarge.complete(null));
-    startLiveWork(() -> next.complete(null));
-    next.join();
+    assertThat(pool.hasRoomFor(task(LARGE_BYTES, () -> {}), ROOM_BYTES)).isFalse();
+    assertThat(pool.hasRoomFor(task(LARGE_BYTES, () -> {}), ROOM_BYTES / 2)).isTrue();
+    assertThat(pool.hasRoomFor(task(ROOM_BYTES, () -> {}), ROOM_BYTES)).isTrue();
+  }
 
-    KnownBug.breaks(() -> assertThat(tooLarge).isNotDone());
+  @Test
+  void aFailedEvaluationIsToldOfUntilNoneHasFollowedForAWhile() {
+    pool.onFailure("spend", new IllegalStateException("no room"));
+    pool.watch(0);
+    assertThat(pool.warning())
+        .hasValueSatisfying(it -> assertThat(it).contains("spend", "no room"));
+
+    pool.watch(600_000);
+    assertThat(pool.warning()).isEmpty();
   }
 
   private long granted(long tableBytes) {
@@ -113,27 +117,24 @@ class TableMemoryTest {
   }
 
   private void startLiveWork(Runnable work) {
-    startLiveWork(LARGE_BYTES, work);
+    pool.executeCostly(1, "rule", task(LARGE_BYTES, work));
   }
 
-  private void startLiveWork(long tableBytes, Runnable work) {
-    pool.executeCostly(
-        1,
-        "rule",
-        new Workers.CostlyTask() {
-          @Override
-          public long mostBytes() {
-            return tableBytes;
-          }
+  private static Workers.CostlyTask task(long tableBytes, Runnable work) {
+    return new Workers.CostlyTask() {
+      @Override
+      public long mostBytes() {
+        return tableBytes;
+      }
 
-          @Override
-          public long run() {
-            work.run();
-            return 0;
-          }
+      @Override
+      public long run() {
+        work.run();
+        return 0;
+      }
 
-          @Override
-          public void finish() {}
-        });
+      @Override
+      public void finish() {}
+    };
   }
 }
