@@ -243,6 +243,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A rule said `live` while the matches of a long replay waited](late-replay-said-live.md)
 
 **Crashes and hangs**
+- [Waiting keys and windows filled the coordinators' heaps](coordinators-uncounted-heap.md)
+- [One key could end every coordinator](a-key-that-fails.md)
+- [A sum of 3,000 quotients had no verdict](sums-of-quotients.md)
 - [A second start of a running coordinator deleted its alert store](second-start-of-a-node.md)
 - [Keys that were chosen to collide](colliding-keys.md)
 - [Valid input exhausted a site's heap](memory-of-a-site.md)

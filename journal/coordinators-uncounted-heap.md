@@ -52,3 +52,5 @@ Opening only as many as fit would have let a key's later window be alerted ahead
 
 `DueWindowsOnDiskTest`, `QueuedKeysTest` and `FullHeapTest` show the bounds, and that each match is still alerted once.
 `insitu_coordinator_held_bytes` now shows the whole count. Sources are refused by the statements and the waiting windows alone, so a long cut refuses nobody.
+
+A small rig (30 sites, 100,000 phones in a storm, one site away) took 6.4 s of the active coordinator's processor time with 0.8.0, and 6.5 s with this build. Both ran at once on the same four cores, and held every promise.
