@@ -32,6 +32,9 @@ public final class SiteStream {
   /** Whether the quota has dropped a message of it, which it has yet to make up for. */
   public boolean isRefused;
 
+  /** Whether it may have missed a raise of a lateness, and has yet to say what it still holds. */
+  public boolean mayLackEvents;
+
   /** For the last few beats of a new shard, or for lost reports. The watermark waits for it. */
   public final ScanCursor recent = new ScanCursor(this, Scan.Scope.MENTIONS, Map.of());
 
@@ -149,7 +152,7 @@ public final class SiteStream {
 
   /** Whether no report up to the closed beat is missing that verdicts would have to wait for. */
   public boolean isComplete() {
-    return hasStarted() && recent.isDone();
+    return hasStarted() && recent.isDone() && !mayLackEvents;
   }
 
   /** Whether the site is unheard, or has only just returned. */
@@ -197,7 +200,7 @@ public final class SiteStream {
     return new SitePosition(
         heard,
         closedBeat,
-        recent.shards(),
+        mayLackEvents ? Shards.ALL : recent.shards(),
         loading(),
         changedMs,
         reconnectedMs,

@@ -57,7 +57,6 @@ public final class Frontiers {
   private final SiteStreams streams;
   private final ShardDispatcher dispatcher;
   private final RecoveryScheduler recovery;
-  private final LatenessNotice lateness;
   private final Map<String, SiteStream> byName = new HashMap<>();
   private final Set<Member> paused = new HashSet<>();
 
@@ -91,7 +90,6 @@ public final class Frontiers {
     this.streams = streams;
     this.dispatcher = dispatcher;
     this.recovery = recovery;
-    this.lateness = new LatenessNotice(topology, alertLog);
     streams.all().forEach(stream -> byName.put(stream.site.name(), stream));
   }
 
@@ -246,14 +244,6 @@ public final class Frontiers {
     }
   }
 
-  /** Call it before anything is taken in that the site has sent under this version. */
-  void onCatalog(SiteStream stream, long version, long nowMs) {
-    lateness.onCatalog(stream, version, nowMs);
-    if (isOwner() && lateness.mayLackEvents(stream, nowMs)) {
-      setHeard(stream, false, nowMs);
-    }
-  }
-
   /** Notes a request that this coordinator or a teammate has sent to some site. */
   public void onRequest(Request request) {
     if (request instanceof Request.Pause pause) {
@@ -293,7 +283,6 @@ public final class Frontiers {
   private boolean mayReturn(SiteStream stream, long nowMs) {
     return stream.isComplete()
         && !stream.isRefused
-        && !lateness.mayLackEvents(stream, nowMs)
         && (keepsPace(stream, nowMs) || isMerelySlow(stream, nowMs))
         && Math.abs(nowMs - stream.barredMs) >= 3 * IF_ASKED * PATIENCE_MS;
   }

@@ -16,7 +16,7 @@ import java.util.Map;
  *
  * <p>A site that has missed a raise drops events of windows that are still evaluated, and its
  * backlog and its answers leave them out without a word. Only once it has the catalog does it say
- * what it still holds. Until then no verdict may count it.
+ * what it still holds. Until then it is not complete, so no verdict counts it.
  */
 final class LatenessNotice {
   private static final class Notice {
@@ -42,8 +42,17 @@ final class LatenessNotice {
     this.alertLog = alertLog;
   }
 
-  /** The site has just sent something under this version of the catalog. */
-  void onCatalog(SiteStream stream, long version, long nowMs) {
+  /**
+   * Call it before anything is taken in that the site has sent under this version of the catalog.
+   * Returns whether that has changed {@link SiteStream#mayLackEvents}.
+   */
+  boolean review(SiteStream stream, long version, long nowMs) {
+    boolean before = stream.mayLackEvents;
+    stream.mayLackEvents = mayLackEvents(stream, noticeOf(stream, version, nowMs), nowMs);
+    return stream.mayLackEvents != before;
+  }
+
+  private Notice noticeOf(SiteStream stream, long version, long nowMs) {
     Message.Catalog latest = alertLog.catalog();
     long changedMs = Lateness.changedMs(latest.streams());
     Notice notice = notices.get(stream.site);
@@ -64,12 +73,12 @@ final class LatenessNotice {
     if (stream.hasStarted() && stream.closedBeat >= notice.beat) {
       notice.knownMs = topology.timeOf(stream.closedBeat);
     }
+    return notice;
   }
 
   /** No lateness is under an hour, so a site that was in touch an hour ago has dropped nothing. */
-  boolean mayLackEvents(SiteStream stream, long nowMs) {
-    Notice notice = notices.get(stream.site);
-    if (notice == null || stream.closedBeat >= notice.beat) {
+  private boolean mayLackEvents(SiteStream stream, Notice notice, long nowMs) {
+    if (stream.closedBeat >= notice.beat) {
       return false;
     }
     long knownMs =

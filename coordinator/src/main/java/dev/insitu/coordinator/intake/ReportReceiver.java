@@ -70,6 +70,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private final Map<SiteStream, Long> withoutRoom = new LinkedHashMap<>();
 
   private final Frontiers frontiers;
+  private final LatenessNotice lateness;
   private Sieve sieve = Sieve.NONE;
   private long nowMs;
 
@@ -100,6 +101,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     this.planner = planner;
     this.overload = overload;
     streams.all().stream().filter(stream -> !stream.early.isEmpty()).forEach(busy::add);
+    this.lateness = new LatenessNotice(topology, alertLog);
     this.frontiers = new Frontiers(topology, alertLog, streams, dispatcher, recovery);
   }
 
@@ -351,7 +353,9 @@ public final class ReportReceiver implements SiteGateway.Owner {
     } else if (next instanceof Reports reports && awaitsRewind(stream, reports)) {
       return true;
     }
-    frontiers.onCatalog(stream, next.catalog(), nowMs);
+    if (lateness.review(stream, next.catalog(), nowMs)) {
+      dispatcher.onChanged();
+    }
     boolean admitted =
         dispatcher.quota().admits(stream, next, SiteQuota.bytesOf(next.statements()), nowMs);
     if (next instanceof Reports) {

@@ -66,7 +66,23 @@ class ChangedLatenessTest {
   }
 
   @Test
-  void soDoesOneWhoseStreamWasLateBefore() {
+  void butItIsNotNamedIfOnlyTheCoordinatorsWereStillAway() {
+    begin(HOUR, 70);
+    stage.cut("s1");
+    change(6 * HOUR);
+    stage.world.coordinators.forEach(Machine::kill);
+    stage.heal("s1");
+    skip(80 * MINUTE);
+    save("s0", "+0", nowMs(), "call", "call");
+
+    stage.world.coordinators.forEach(Machine::start);
+    stage.pass(10_000);
+
+    assertThat(stage.alerts()).singleElement().matches(alert -> alert.unheard().isEmpty());
+  }
+
+  @Test
+  void aSiteWhoseStreamWasLateBeforeSaysSoToo() {
     begin(90 * MINUTE, 10);
     stage.cut("s1");
     change(6 * HOUR);
