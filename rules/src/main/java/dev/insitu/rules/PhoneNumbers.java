@@ -51,13 +51,21 @@ public final class PhoneNumbers {
         NUMBER.matcher(visible).matches() ? parse(visible, region) : Optional.empty();
     // Switches write international numbers without their plus.
     if (number.isPresent() && !visible.contains("+") && !PLANS.isValidNumber(number.get())) {
+      PhoneNumber domestic = number.get();
       number =
           Optional.of(
-              parse("+" + visible, region).filter(PLANS::isValidNumber).orElse(number.get()));
+              parse("+" + visible, region).filter(it -> isLikelier(it, domestic)).orElse(domestic));
     }
     return number
         .<Value>map(it -> new Value.Text(PLANS.format(it, PhoneNumberUtil.PhoneNumberFormat.E164)))
         .orElse(Value.ABSENT);
+  }
+
+  /** Fraud often calls ranges that are not allocated, so a foreign number need not be valid. */
+  private static boolean isLikelier(PhoneNumber foreign, PhoneNumber invalid) {
+    return PLANS.isValidNumber(foreign)
+        || PLANS.isPossibleNumberWithReason(invalid) == PhoneNumberUtil.ValidationResult.TOO_LONG
+        || (PLANS.isPossibleNumber(foreign) && !PLANS.isPossibleNumber(invalid));
   }
 
   private static Optional<PhoneNumber> parse(String text, String region) {

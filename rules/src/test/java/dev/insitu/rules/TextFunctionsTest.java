@@ -69,6 +69,20 @@ class TextFunctionsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"22490123456", "88299123456789", "2249012345678", "23280123456"})
+  void alsoIfItsRangeIsNotAllocated(String digits) {
+    assertThat(List.of(digits, "00" + digits, "+" + digits))
+        .map(form -> rule("E164(t, 'HR')").keyOf(event(form)))
+        .containsOnly("+" + digits);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"112, +385112", "094123456, +38594123456", "941234567, +385941234567"})
+  void oneThatMayBeDomesticStaysSo(String form, String key) {
+    assertThat(rule("E164(t, 'HR')").keyOf(event(form))).isEqualTo(key);
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"", "anonymous", "+", "0800FLOWERS", "+99912345678", "1e5"})
   void anyOtherTextIsNoNumber(String form) {
     assertThat(rule("E164(t, 'HR')").hasKey(event(form))).isFalse();

@@ -299,15 +299,21 @@ public final class Rulebook {
   public void raise(FeatureLevel level, boolean finerSums) {
     if (isFounded() && !catalog.level().allows(level)) {
       if (level.allows(FeatureLevel.V16) && !level().allows(FeatureLevel.V16)) {
-        // Earlier builds took all such bounds for the same, and so promised too low ceilings.
         lanes.reopenIf(
-            lane ->
-                lane.members().stream().map(rules::ruleOf).anyMatch(Filter::hasBoundForEachKey));
+            lane -> lane.members().stream().map(rules::ruleOf).anyMatch(Rulebook::wasMisread));
       }
       setLevel(level);
       allowFinerSums(finerSums);
       publish(catalog.changedMs());
     }
+  }
+
+  /**
+   * Builds below level 16 took all bounds for each key for the same, and spelt some foreign numbers
+   * as domestic ones. So what sites have said under such a rule may be false.
+   */
+  private static boolean wasMisread(Rule rule) {
+    return Filter.hasBoundForEachKey(rule) || Script.functionsOfLevel15(rule).contains("E164");
   }
 
   /** The catalog has it only once the command in hand is published. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.alertlog.TestLog;
 import dev.insitu.alertlog.store.InMemoryStore;
+import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.CommandCodec;
@@ -115,6 +116,19 @@ class FeatureLevelTest {
                     .flatMap(lane -> lane.members().stream())
                     .anyMatch(member -> member.preparing() && member.filter() != 0))
         .containsExactly(false, false, true, true);
+  }
+
+  @Test
+  void theRaiseTo16OpensOnlyTheLanesAnewThatReadPhoneNumbers() {
+    AlertLogStateMachine log = foundedAt(FeatureLevel.V15, 100);
+    String rule =
+        "CREATE RULE spelt ON calls PARTITION BY E164(caller, 'HR') WITHIN 1 MINUTE HAVING COUNT(*) >= 2;";
+    List<LaneSpec> others = log.catalog().lanes();
+    List<LaneSpec> before = apply(log, new Command.PutRule(rule, 850)).lanes();
+
+    List<LaneSpec> after = apply(log, raiseTo(FeatureLevel.V16)).lanes();
+
+    assertThat(after).hasSameSizeAs(before).filteredOn(before::contains).isEqualTo(others);
   }
 
   private static Command raiseTo(FeatureLevel level) {
