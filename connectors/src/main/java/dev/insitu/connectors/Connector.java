@@ -26,6 +26,9 @@ public interface Connector {
     /** Notes that so many more records have been dealt with for good. */
     void carried(int records);
 
+    /** Notes that a record which kept failing holds up the others no longer. */
+    default void passedOver() {}
+
     /** Notes that no record waits that is older than this instant of cluster time. */
     void reached(long timeMs);
 

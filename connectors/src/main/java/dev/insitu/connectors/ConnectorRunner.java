@@ -153,7 +153,7 @@ public final class ConnectorRunner implements AutoCloseable {
     private volatile Loss otherLoss = new Loss("", Time.MIN_TIME);
 
     /** The dead letters since the status last showed none. */
-    private long refusedInARow;
+    private volatile long refusedInARow;
 
     Worker(Connector connector) {
       this.connector = connector;
@@ -162,7 +162,17 @@ public final class ConnectorRunner implements AutoCloseable {
       deadLetters.initLabelValues(connector.name());
       predecessors = new ArrayList<>(ending);
       predecessors.removeIf(other -> !other.connector.name().equals(connector.name()));
+      workers.values().stream()
+          .filter(earlier -> earlier.connector.name().equals(connector.name()))
+          .forEach(this::showLossesOf);
       thread = new Thread(this, connector.name());
+    }
+
+    /** New settings bring no record back. */
+    private void showLossesOf(Worker earlier) {
+      refusal = earlier.refusal;
+      otherLoss = earlier.otherLoss;
+      refusedInARow = earlier.refusedInARow;
     }
 
     Worker start() {
@@ -278,6 +288,11 @@ public final class ConnectorRunner implements AutoCloseable {
     @Override
     public boolean lasts() {
       return !closed && stopped.getCount() > 0 && onDuty.getAsBoolean();
+    }
+
+    @Override
+    public void passedOver() {
+      pauseMs = Connector.POLL_MS;
     }
 
     @Override

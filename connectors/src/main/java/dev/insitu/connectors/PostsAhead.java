@@ -37,10 +37,21 @@ final class PostsAhead implements AutoCloseable {
   /** A record that has failed out of its turn is not tried again sooner, until it is its turn. */
   private static final long AGAIN_MS = 1_000;
 
-  /** Gives the status of the answer. Any thread may call it. */
+  private static final int REFUSALS_TO_SET_ASIDE = 5;
+
+  /** See {@link WebhookClient#post}. Any thread may call it. */
   interface Sender {
-    int post(AlertPage.Item item) throws IOException;
+    int post(AlertPage.Item item, Runnable onDoubt) throws IOException;
   }
+
+  /**
+   * Where a record stands, by all of its posts in and out of its turn.
+   *
+   * @param status that of the last answer
+   * @param isRefusedEnough whether so many answers have blamed it that it may be set aside
+   * @param mayHaveArrived whether a post has had no answer from the receiver itself
+   */
+  record Outcome(int status, boolean isRefusedEnough, boolean mayHaveArrived) {}
 
   private record Answer(int status, @Nullable IOException failure, long tookMs) {
     boolean isAccepted() {
@@ -53,7 +64,11 @@ final class PostsAhead implements AutoCloseable {
     @Nullable CompletableFuture<Answer> underWay;
     @Nullable Answer last;
     long againMs = Long.MIN_VALUE;
-    boolean mayHaveArrived;
+    volatile boolean mayHaveArrived;
+    int refusals;
+
+    /** Whether the webhook has had the last answer. */
+    boolean isTold;
 
     Post(AlertPage.Item item) {
       this.item = item;
@@ -61,6 +76,14 @@ final class PostsAhead implements AutoCloseable {
 
     boolean isAccepted() {
       return last != null && last.isAccepted();
+    }
+
+    boolean isRefusedEnough() {
+      return refusals >= REFUSALS_TO_SET_ASIDE;
+    }
+
+    boolean needsAPost() {
+      return underWay == null && !isAccepted() && (isTold || !isRefusedEnough());
     }
   }
 
@@ -85,11 +108,13 @@ final class PostsAhead implements AutoCloseable {
   }
 
   /**
-   * Posts the record whose turn it is, unless it has been accepted already, and gives the status.
+   * Posts the record whose turn it is, unless its posts out of turn have settled it.
    *
    * @param room how many records may be accepted from this one on, before the log must know of it
+   * @param isPatient whether a refused record waits before it is posted again out of its turn
    */
-  int post(AlertPage.Item item, int room) throws IOException, InterruptedException {
+  Outcome post(AlertPage.Item item, int room, boolean isPatient)
+      throws IOException, InterruptedException {
     if (!window.containsKey(item.offset())) {
       window.clear();
       window.put(item.offset(), new Post(item));
@@ -98,30 +123,26 @@ final class PostsAhead implements AutoCloseable {
     }
     window.headMap(item.offset()).clear();
     Post own = window.firstEntry().getValue();
-    if (own.underWay == null && !own.isAccepted()) {
+    if (own.needsAPost()) {
       if (settings.mostAtOnce() == 1 || !(item.record() instanceof Command.Alert)) {
-        return sender.post(item);
+        note(own, send(own));
+      } else {
+        start(own);
       }
-      start(own);
     }
     while (own.underWay != null) {
       read(room);
-      startOthers(room);
+      startOthers(room, isPatient);
       var unused = news.tryAcquire(Connector.POLL_MS, TimeUnit.MILLISECONDS);
       news.drainPermits();
       window.values().forEach(this::collect);
     }
     Answer answer = Objects.requireNonNull(own.last);
+    own.isTold = true;
     if (answer.failure() != null) {
       throw answer.failure();
     }
-    return answer.status();
-  }
-
-  /** Whether a post of this record has had no answer from the receiver itself. */
-  boolean mayHaveArrived(long offset) {
-    Post post = window.get(offset);
-    return post != null && post.mayHaveArrived;
+    return new Outcome(answer.status(), own.isRefusedEnough(), own.mayHaveArrived);
   }
 
   /** A read that fails is left to the webhook's own. */
@@ -145,7 +166,7 @@ final class PostsAhead implements AutoCloseable {
     }
   }
 
-  private void startOthers(int room) {
+  private void startOthers(int room, boolean isPatient) {
     long free =
         Math.min(atOnce, settings.mostAtOnce())
             - window.values().stream().filter(post -> post.underWay != null).count();
@@ -157,8 +178,8 @@ final class PostsAhead implements AutoCloseable {
         return;
       } else if (!post.isAccepted()
           && waitingKeys.add(alert.key())
-          && post.underWay == null
-          && coordinator.monotonicMs() >= post.againMs) {
+          && post.needsAPost()
+          && (coordinator.monotonicMs() >= post.againMs || (!isPatient && post.refusals > 0))) {
         start(post);
         free--;
       }
@@ -166,14 +187,15 @@ final class PostsAhead implements AutoCloseable {
   }
 
   private void start(Post post) {
-    post.underWay = CompletableFuture.supplyAsync(() -> send(post.item), threads);
+    post.underWay = CompletableFuture.supplyAsync(() -> send(post), threads);
     var unused = post.underWay.whenComplete((answer, bug) -> news.release());
   }
 
-  private Answer send(AlertPage.Item item) {
+  private Answer send(Post post) {
     long beganMs = coordinator.monotonicMs();
     try {
-      return new Answer(sender.post(item), null, coordinator.monotonicMs() - beganMs);
+      int status = sender.post(post.item, () -> post.mayHaveArrived = true);
+      return new Answer(status, null, coordinator.monotonicMs() - beganMs);
     } catch (IOException failure) {
       return new Answer(0, failure, 0);
     } catch (RuntimeException failure) {
@@ -183,16 +205,22 @@ final class PostsAhead implements AutoCloseable {
 
   private void collect(Post post) {
     if (post.underWay != null && post.underWay.isDone()) {
-      Answer answer = post.underWay.join();
-      post.underWay = null;
-      post.last = answer;
-      post.againMs = coordinator.monotonicMs() + AGAIN_MS;
-      post.mayHaveArrived |= answer.failure() != null || Webhook.isFromAGateway(answer.status());
-      atOnce =
-          answer.isAccepted() && answer.tookMs() < SLOW_MS
-              ? Math.min(settings.mostAtOnce(), atOnce + 1)
-              : Math.max(FEWEST_AT_ONCE, atOnce / 2);
+      note(post, post.underWay.join());
     }
+  }
+
+  private void note(Post post, Answer answer) {
+    post.underWay = null;
+    post.last = answer;
+    post.isTold = false;
+    post.againMs = coordinator.monotonicMs() + AGAIN_MS;
+    boolean isRefusal = Webhook.isRefusal(answer.status());
+    // A failure between them says nothing about the record, so the count goes on.
+    post.refusals += isRefusal ? 1 : 0;
+    atOnce =
+        (answer.isAccepted() || isRefusal) && answer.tookMs() < SLOW_MS
+            ? Math.min(settings.mostAtOnce(), atOnce + 1)
+            : Math.max(FEWEST_AT_ONCE, atOnce / 2);
   }
 
   @Override

@@ -18,9 +18,8 @@ import java.io.IOException;
 import java.net.URLEncoder;
 import java.time.Instant;
 import java.util.List;
-import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.function.Function;
@@ -38,8 +37,8 @@ public final class Webhook implements Connector {
   private static final Logger LOG = LoggerFactory.getLogger(Webhook.class);
   private static final int PAGE = 100;
   private static final int CONFLICT = 409;
-  private static final int BAD_GATEWAY = 502;
-  private static final int GATEWAY_TIMEOUT = 504;
+  private static final int TOO_MANY_REQUESTS = 429;
+  private static final int NOT_POSTED = 0;
   private static final long NOT_RESUMED = -1;
 
   /** What the attributes of a CloudEvent may not have, while a key may. */
@@ -49,8 +48,12 @@ public final class Webhook implements Connector {
   /** The answers that blame the record. Any other failure is the receiver's, and all must wait. */
   private static final Set<Integer> REFUSALS = Set.of(400, CONFLICT, 413, 422);
 
-  private static final int REFUSALS_TO_SET_ASIDE = 5;
-  private static final int MOST_SET_ASIDE = 100_000;
+  /**
+   * A refusal may pass in a moment, so a pause follows it. Once a record has been set aside all the
+   * same, none does for this long. However many are refused, the pauses thus take little of the
+   * time.
+   */
+  private static final long IMPATIENT_MS = 60_000;
 
   /**
    * So many records may be accepted before the log knows of it. They are what a failover repeats.
@@ -82,10 +85,11 @@ public final class Webhook implements Connector {
   private final WebhookSettings settings;
   private final CoordinatorApi coordinator;
   private final Progress progress;
-  private final RefusedRepeats repeats;
+  private final SetAside setAside;
   private final long setAtMs;
   private final RecordJson json;
   private final WebhookClient client;
+  private final AskedPause pause;
   private final PostsAhead ahead;
 
   /** Outlives an assignment, so that a retry repeats only the record that failed. */
@@ -106,18 +110,14 @@ public final class Webhook implements Connector {
   /** How many more of those records it may have posted. */
   private int repeatsLeft;
 
-  /** The last record that this node has posted without learning whether it was taken. */
-  private long unanswered = -1;
+  /** The record before the offset, if that was set aside. */
+  private Optional<Long> justSetAside = Optional.empty();
 
-  /** How often in a row the record at the offset has been refused. */
-  private int refusals;
+  private long patientFromMs = Time.MIN_TIME;
 
-  private final NavigableSet<Long> setAside = new TreeSet<>();
-
-  /** When the oldest of those was raised. It counts for the lag only while any is set aside. */
-  private long oldestAsideMs = Time.MAX_TIME;
-
-  private long retryAsideMs = Time.MIN_TIME;
+  // The oldest record that is set aside and counts for the lag, and when it was raised.
+  private long oldestOwed = -1;
+  private long oldestOwedMs;
 
   /**
    * @param setAtMs the cluster time at which it was first set
@@ -131,9 +131,13 @@ public final class Webhook implements Connector {
     this.settings = settings;
     this.coordinator = coordinator;
     this.progress = progressByName.apply(settings.name());
-    this.repeats = new RefusedRepeats(progressByName.apply("repeats:" + settings.name()));
+    this.setAside = new SetAside(progressByName.apply("repeats:" + settings.name()));
     this.setAtMs = setAtMs;
     this.client = new WebhookClient(settings);
+    // A receiver at another address has asked for nothing.
+    String pauseName =
+        "pause:%s:%x".formatted(settings.name(), settings.receiver().url().toString().hashCode());
+    this.pause = new AskedPause(client, coordinator, progressByName.apply(pauseName));
     this.json = new RecordJson(coordinator);
     this.ahead = new PostsAhead(coordinator, settings, this::post);
   }
@@ -153,12 +157,24 @@ public final class Webhook implements Connector {
   public void work(Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     resume();
-    boolean delivering = false;
+    try {
+      postAll(assignment);
+    } catch (IOException failure) {
+      // The log must have a pause before this node rests.
+      var unused = pause.holds();
+      throw failure;
+    }
+    setAside.beginRound();
+  }
+
+  private void postAll(Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
     while (assignment.lasts()) {
-      if (coordinator.monotonicMs() >= retryAsideMs) {
+      if (!pause.holds() && setAside.isRoundDue(coordinator.monotonicMs())) {
         postSetAside(assignment);
       }
       noteProgress();
+      assignment.waitsFor(setAside.firstOwed().isPresent() ? "its receiver refuses records" : "");
       AlertPage page = AlertTail.read(coordinator, assignment, offset, PAGE, waitingSinceMs());
       for (AlertPage.Item item : page.items()) {
         if (!assignment.lasts()) {
@@ -170,18 +186,24 @@ public final class Webhook implements Connector {
         offset = item.offset();
         assignment.reached(Math.min(waitingSinceMs(), item.record().raisedAtMs()));
         noteProgress();
-        if (!deliver(item)) {
-          continue;
+        if (!pause.await(assignment)) {
+          return;
         }
+        boolean isAccepted = deliver(item);
         offset++;
-        assignment.carried(1);
-        if (!delivering) {
-          // The receiver may have been mended since those that are set aside were last tried.
-          delivering = true;
-          postSetAside(assignment);
+        if (isAccepted) {
+          assignment.carried(1);
+        } else {
+          assignment.passedOver();
+        }
+        Optional<Long> before = justSetAside;
+        justSetAside = isAccepted ? Optional.empty() : Optional.of(item.offset());
+        if (isAccepted && before.isPresent()) {
+          catchUpIfMended(before.get(), assignment);
         }
       }
       offset = page.next();
+      setAside.onNewRecordServed();
     }
   }
 
@@ -197,7 +219,7 @@ public final class Webhook implements Connector {
       if (unnoted < MOST_UNNOTED && coordinator.monotonicMs() - notedMs < pauseMs) {
         return;
       }
-      Command.Posted reached = new Command.Posted(offset, List.copyOf(setAside));
+      Command.Posted reached = new Command.Posted(offset, setAside.all());
       notedMs = coordinator.monotonicMs();
       beingNoted = unnoted;
       unnoted = 0;
@@ -208,13 +230,21 @@ public final class Webhook implements Connector {
     }
   }
 
-  private long waitingSinceMs() {
-    return firstOwed() < 0 ? Time.MAX_TIME : oldestAsideMs;
-  }
-
-  /** The first of those set aside that the receiver surely lacks, or -1. */
-  private long firstOwed() {
-    return setAside.stream().filter(it -> !repeats.has(it)).findFirst().orElse(-1L);
+  private long waitingSinceMs() throws ExecutionException, InterruptedException {
+    Optional<Long> owed = setAside.firstOwed();
+    if (owed.isEmpty()) {
+      return Time.MAX_TIME;
+    } else if (owed.get() != oldestOwed) {
+      // Retention may have removed it, which its next try finds out.
+      long kept = Math.max(owed.get(), coordinator.firstOffset());
+      List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, kept, 1, 0).get().items();
+      if (found.isEmpty()) {
+        return Time.MAX_TIME;
+      }
+      oldestOwed = owed.get();
+      oldestOwedMs = found.get(0).record().raisedAtMs();
+    }
+    return oldestOwedMs;
   }
 
   /**
@@ -239,36 +269,28 @@ public final class Webhook implements Connector {
     if (count > offset || repeatsUntil == NOT_RESUMED) {
       repeatsUntil = isNew ? 0 : coordinator.nextOffset();
       repeatsLeft = MOST_UNNOTED + 1;
-      repeats.load();
     }
     if (count > offset) {
+      setAside.load(refused);
       offset = count;
-      refusals = 0;
-      setAside.clear();
-      setAside.addAll(refused);
+      justSetAside = Optional.empty();
     }
-    // If the receiver has been refusing everything, it gets all in order once it is mended.
-    retryAsideMs = Time.MIN_TIME;
+    pause.load();
     noted = new Command.Posted(count, refused);
     noteUnderWay = CompletableFuture.completedFuture(true);
     unnoted += beingNoted;
   }
 
-  /**
-   * Returns whether the record was accepted, and else it is set aside. After a failure, the offset
-   * says whether it is.
-   */
+  /** Returns whether the record was accepted, and else it is set aside. */
   private boolean deliver(AlertPage.Item item)
       throws IOException, ExecutionException, InterruptedException {
     while (true) {
-      long unansweredBefore = unanswered;
-      unanswered = item.offset();
-      int status = ahead.post(item, MOST_UNNOTED - unnoted - beingNoted);
-      unanswered =
-          isFromAGateway(status) || ahead.mayHaveArrived(item.offset())
-              ? unanswered
-              : unansweredBefore;
-      refusals = REFUSALS.contains(status) ? refusals + 1 : 0;
+      boolean isPatient = coordinator.monotonicMs() >= patientFromMs;
+      PostsAhead.Outcome outcome = ahead.post(item, MOST_UNNOTED - unnoted - beingNoted, isPatient);
+      int status = outcome.status();
+      if (isAccepted(status) || isRefusal(status)) {
+        setAside.onNewRecordServed();
+      }
       if (isAccepted(status)) {
         // Another node may have posted later alerts ahead of this one, but no record ahead of a
         // gap.
@@ -278,79 +300,102 @@ public final class Webhook implements Connector {
         return true;
       }
       boolean mayBeRepeat =
-          status == CONFLICT && (item.offset() < repeatsUntil || item.offset() == unanswered);
-      boolean hasRoom = setAside.size() < MOST_SET_ASIDE;
-      boolean givesWay = hasRoom && refusals >= REFUSALS_TO_SET_ASIDE;
-      if (givesWay && mayBeRepeat && (item.offset() == unanswered || repeatsLeft-- > 0)) {
-        repeats.add(offset, setAside);
-      } else if (givesWay) {
-        LOG.error(
-            "The webhook keeps answering {} to the record at offset {}. It is posted again and again, but later ones no longer wait for it",
-            status,
-            offset);
-      }
-      if (givesWay) {
-        setAside.add(offset++);
-        refusals = 0;
-      }
-      // Some receivers refuse each repeat. A failure's pause for each would add up to hours.
-      if (!(hasRoom && mayBeRepeat)) {
+          status == CONFLICT && (item.offset() < repeatsUntil || outcome.mayHaveArrived());
+      if (!isRefusal(status) || !setAside.hasRoom()) {
         throw new IOException(settings + " answered " + status);
-      } else if (givesWay) {
+      } else if (outcome.isRefusedEnough()) {
+        if (mayBeRepeat && (outcome.mayHaveArrived() || repeatsLeft-- > 0)) {
+          setAside.addRepeat(offset);
+        } else {
+          setAsideAsOwed(status);
+        }
         return false;
+      } else if (isPatient && !mayBeRepeat) {
+        // A failure is followed by a pause. Some receivers refuse each repeat, so those get none.
+        throw new IOException(settings + " answered " + status);
       }
     }
   }
 
-  private void postSetAside(Assignment assignment)
-      throws IOException, ExecutionException, InterruptedException {
-    long startMs = coordinator.monotonicMs();
-    boolean anyAccepted = false;
-    Long refused = setAside.ceiling(0L);
-    while (refused != null && assignment.lasts()) {
-      boolean accepted = postAgain(refused, assignment);
-      // The first success may mean that the receiver is mended, and can take the earlier ones too.
-      refused = setAside.ceiling(accepted && !anyAccepted ? 0 : refused + 1);
-      anyAccepted |= accepted;
-      unnoted += accepted ? 1 : 0;
-      noteProgress();
-    }
-    // These tries take at most a tenth of the time.
-    long endMs = coordinator.monotonicMs();
-    retryAsideMs = endMs + Math.max(TIMEOUT_MS, 9 * (endMs - startMs));
+  private void setAsideAsOwed(int status) {
+    LOG.error(
+        "The webhook keeps answering {} to the record at offset {}. It is posted again and again, but later ones no longer wait for it",
+        status,
+        offset);
+    setAside.addOwed(offset);
+    patientFromMs = coordinator.monotonicMs() + IMPATIENT_MS;
   }
 
   /**
-   * Returns whether the receiver has now accepted this record, which was set aside, or no longer
-   * wants it.
+   * A record was accepted just after this one was set aside. If the receiver now takes this one
+   * too, it was refusing everything, and gets the earlier ones before any later.
    */
-  private boolean postAgain(long refused, Assignment assignment)
+  private void catchUpIfMended(long refused, Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
+    if (setAside.has(refused) && !pause.holds() && isAccepted(postAgain(refused, assignment))) {
+      setAside.beginRound();
+      postSetAside(assignment);
+    }
+  }
+
+  /** Goes on with the round, until it ends or the receiver has had enough. */
+  private void postSetAside(Assignment assignment)
+      throws IOException, ExecutionException, InterruptedException {
+    long startMs = coordinator.monotonicMs();
+    boolean isCatchingUp = false;
+    try {
+      boolean anyAccepted = false;
+      for (int tried = 0; assignment.lasts(); tried++) {
+        Optional<Long> refused = setAside.next();
+        if (refused.isEmpty()) {
+          break;
+        }
+        int status = postAgain(refused.get(), assignment);
+        if (isAccepted(status)) {
+          anyAccepted = true;
+          setAside.startOverOnce();
+        } else if (pause.holds() || status == TOO_MANY_REQUESTS) {
+          // It keeps its turn, unless it alone would use up every round.
+          setAside.goOnFrom(refused.get() + (tried == 0 ? 1 : 0));
+          isCatchingUp = anyAccepted;
+          break;
+        }
+      }
+    } finally {
+      long endMs = coordinator.monotonicMs();
+      // Tries that are of no use take at most a tenth of the time.
+      setAside.restUntil(
+          isCatchingUp ? endMs : endMs + Math.max(TIMEOUT_MS, 9 * (endMs - startMs)));
+    }
+  }
+
+  /** Gives the status for a record that is set aside, or {@link #NOT_POSTED}. */
+  private int postAgain(long refused, Assignment assignment)
       throws IOException, ExecutionException, InterruptedException {
     if (refused < coordinator.firstOffset()) {
       assignment.warn(
           "missed the record at offset %d, which retention removed while the receiver refused it"
               .formatted(refused));
       setAside.remove(refused);
-      return false;
+      return NOT_POSTED;
     }
     List<AlertPage.Item> found = coordinator.records(AlertFilter.ALL, refused, 1, 0).get().items();
-    if (!found.isEmpty() && found.get(0).offset() != refused) {
-      // A restore has left the offset unused, and a read passes on to the next record.
+    if (found.isEmpty()) {
+      return NOT_POSTED;
+    }
+    // A restore may have left the offset unused, and a read then passes on to the next record.
+    if (found.get(0).offset() != refused
+        || !AlertTail.isChosen(found.get(0), settings.choice(), coordinator)) {
       setAside.remove(refused);
-      return false;
+      return NOT_POSTED;
     }
-    if (!found.isEmpty() && refused == firstOwed()) {
-      oldestAsideMs = found.get(0).record().raisedAtMs();
+    int status = post(found.get(0), () -> {});
+    if (isAccepted(status)) {
+      setAside.remove(refused);
+      unnoted++;
+      noteProgress();
     }
-    return !found.isEmpty()
-        && (!AlertTail.isChosen(found.get(0), settings.choice(), coordinator)
-            || isSettledBy(post(found.get(0)), refused))
-        && setAside.remove(refused);
-  }
-
-  private boolean isSettledBy(int status, long refused) {
-    return isAccepted(status)
-        || repeats.isConfirmed(refused, status == CONFLICT, coordinator.monotonicMs());
+    return status;
   }
 
   /** A 409 may mean "I have it", but just as well "not now". */
@@ -358,9 +403,8 @@ public final class Webhook implements Connector {
     return status / 100 == 2;
   }
 
-  /** A gateway may give up on a receiver that goes on to take the record. */
-  static boolean isFromAGateway(int status) {
-    return status == BAD_GATEWAY || status == GATEWAY_TIMEOUT;
+  static boolean isRefusal(int status) {
+    return REFUSALS.contains(status);
   }
 
   /** Receivers drop an id that they have seen, so a revision can't have just its alert's. */
@@ -390,7 +434,7 @@ public final class Webhook implements Connector {
   }
 
   /** Returns the status of the answer. */
-  private int post(AlertPage.Item item) throws IOException {
-    return client.post(cloudEvent(item.offset(), item.record()).toString());
+  private int post(AlertPage.Item item, Runnable onDoubt) throws IOException {
+    return client.post(cloudEvent(item.offset(), item.record()).toString(), onDoubt);
   }
 }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import dev.insitu.host.config.HttpEndpoint;
 import dev.insitu.host.config.WebhookSettings;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.net.SocketException;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -12,6 +13,7 @@ import java.security.KeyStore;
 import java.security.cert.Certificate;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import javax.net.ssl.SSLContext;
 import org.apache.hc.client5.http.HttpRequestRetryStrategy;
@@ -33,6 +35,7 @@ import org.apache.hc.core5.http.HttpMessage;
 import org.apache.hc.core5.http.HttpStatus;
 import org.apache.hc.core5.http.NoHttpResponseException;
 import org.apache.hc.core5.http.config.Http1Config;
+import org.apache.hc.core5.http.io.entity.HttpEntityWrapper;
 import org.apache.hc.core5.http.io.entity.StringEntity;
 import org.apache.hc.core5.io.CloseMode;
 import org.apache.hc.core5.io.Closer;
@@ -55,12 +58,13 @@ final class WebhookClient {
       new DefaultHttpRequestRetryStrategy(0, TimeValue.ZERO_MILLISECONDS);
 
   /** A receiver's slip must not hold up alerts for days. */
-  private static final Duration LONGEST_PAUSE = Duration.ofHours(1);
+  static final Duration LONGEST_PAUSE = Duration.ofHours(1);
 
   private final WebhookSettings settings;
   private final PoolingHttpClientConnectionManager pool;
   private final CloseableHttpClient http;
   private final AtomicLong resumeNanos = new AtomicLong(System.nanoTime());
+  private final AtomicLong pausesAsked = new AtomicLong();
 
   WebhookClient(WebhookSettings settings) {
     this.settings = settings;
@@ -109,31 +113,60 @@ final class WebhookClient {
     http.close(CloseMode.GRACEFUL);
   }
 
-  int post(String event) throws IOException {
-    if (System.nanoTime() - resumeNanos.get() < 0) {
+  /** For how long nothing may be posted, which is zero outside a pause. */
+  Duration pauseLeft() {
+    return Duration.ofNanos(Math.max(0, resumeNanos.get() - System.nanoTime()));
+  }
+
+  /** How many answers have asked for a pause. */
+  long pausesAsked() {
+    return pausesAsked.get();
+  }
+
+  void pauseFor(Duration pause) {
+    resumeNanos.accumulateAndGet(System.nanoTime() + pause.toNanos(), Math::max);
+  }
+
+  /**
+   * @param onDoubt runs whenever the event has left and the receiver itself has not answered, so
+   *     that it may have been taken. A second try may still get an answer.
+   */
+  int post(String event, Runnable onDoubt) throws IOException {
+    if (!pauseLeft().isZero()) {
       throw new IOException(settings + " has asked for a pause with Retry-After");
     }
     try {
-      return postOnce(event);
+      return postOnce(event, onDoubt);
     } catch (NoHttpResponseException | SocketException closed) {
       // A receiver may close an idle connection at any time, which is no failure of its own.
       pool.closeIdle(TimeValue.ZERO_MILLISECONDS);
-      return postOnce(event);
+      return postOnce(event, onDoubt);
     }
   }
 
-  private int postOnce(String event) throws IOException {
+  private int postOnce(String event, Runnable onDoubt) throws IOException {
     HttpPost request = new HttpPost(settings.receiver().url());
     // The client refuses a URL that names a user.
     request.setAuthority(
         new URIAuthority(request.getAuthority().getHostName(), request.getAuthority().getPort()));
-    request.setEntity(new StringEntity(event, CLOUD_EVENT));
+    AtomicBoolean hasLeft = new AtomicBoolean();
+    request.setEntity(
+        new HttpEntityWrapper(new StringEntity(event, CLOUD_EVENT)) {
+          @Override
+          public void writeTo(OutputStream connection) throws IOException {
+            hasLeft.set(true);
+            super.writeTo(connection);
+          }
+        });
     settings.receiver().authorization().ifPresent(it -> request.setHeader("Authorization", it));
     ClassicHttpResponse answer;
     CompletableFuture<Boolean> deadline = cancelAfter(request, Connector.TIMEOUT_MS);
     try {
       answer = http.executeOpen(null, request, null);
     } catch (IOException failure) {
+      if (hasLeft.get()) {
+        onDoubt.run();
+      }
       throw request.isCancelled() ? new IOException(settings + " did not answer in time") : failure;
     } finally {
       deadline.complete(false);
@@ -145,9 +178,14 @@ final class WebhookClient {
         || answer.getCode() == HttpStatus.SC_SERVICE_UNAVAILABLE) {
       long askedMs =
           RETRY_AFTER.getRetryInterval(answer, 1, HttpClientContext.create()).toMilliseconds();
-      resumeNanos.accumulateAndGet(
-          System.nanoTime() + MILLISECONDS.toNanos(Math.min(askedMs, LONGEST_PAUSE.toMillis())),
-          Math::max);
+      if (askedMs > 0) {
+        pauseFor(Duration.ofMillis(Math.min(askedMs, LONGEST_PAUSE.toMillis())));
+        pausesAsked.incrementAndGet();
+      }
+    } else if (answer.getCode() == HttpStatus.SC_BAD_GATEWAY
+        || answer.getCode() == HttpStatus.SC_GATEWAY_TIMEOUT) {
+      // A gateway may give up on a receiver that goes on to take the event.
+      onDoubt.run();
     }
     return answer.getCode();
   }

@@ -48,6 +48,9 @@ class ConnectorRunnerTest implements Connector {
       assertThat(runner.warning().orElseThrow())
           .contains("dead has lately refused 10 or more records", "topic letters", "dead missed 3");
 
+      runner.follow(List.of("other settings"), settings -> this);
+      assertThat(runner.warning().orElseThrow()).contains("lately refused", "missed 3");
+
       nowMs.set(600_000);
       assertThat(runner.warning()).isEmpty();
     }

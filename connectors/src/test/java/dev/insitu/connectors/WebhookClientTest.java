@@ -10,12 +10,14 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.net.URI;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -29,6 +31,8 @@ class WebhookClientTest {
   private final List<String> received = new CopyOnWriteArrayList<>();
 
   private final List<String> heads = new CopyOnWriteArrayList<>();
+
+  private final AtomicInteger doubts = new AtomicInteger();
 
   WebhookClientTest() throws IOException {}
 
@@ -56,7 +60,7 @@ class WebhookClientTest {
   void anOddSuccessCountsAndEachEventIsPostedOnce(String answer, boolean closes) throws Exception {
     WebhookClient client = clientOf(answer, closes);
     for (int n = 0; n < 3; n++) {
-      assertThat(client.post("event " + n + "\n")).isBetween(200, 299);
+      assertThat(client.post("event " + n + "\n", doubts::incrementAndGet)).isBetween(200, 299);
     }
 
     assertThat(received).containsExactly("event 0", "event 1", "event 2");
@@ -66,16 +70,35 @@ class WebhookClientTest {
   void aHeadThatNeverEndsIsAFailure() {
     WebhookClient client = clientOf("HTTP/1.1 200 OK|", false);
 
-    assertThatThrownBy(() -> client.post("event\n")).hasMessageContaining("did not answer in time");
+    assertThatThrownBy(() -> client.post("event\n", doubts::incrementAndGet))
+        .hasMessageContaining("did not answer in time");
+    assertThat(doubts).hasValue(1);
+  }
+
+  @Test
+  void aPostThatGetsNoConnectionLeavesNoDoubt() throws Exception {
+    server.close();
+    try (Socket bound = new Socket()) {
+      bound.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0));
+      URI url = URI.create("http://127.0.0.1:" + bound.getLocalPort());
+      WebhookClient client =
+          new WebhookClient(new WebhookSettings(url, Optional.empty(), "", AlertChoice.ALL, false));
+
+      assertThatThrownBy(() -> client.post("event\n", doubts::incrementAndGet))
+          .isInstanceOf(IOException.class);
+    }
+    assertThat(doubts).hasValue(0);
   }
 
   @Test
   void theUserOfTheUrlIsPresentedAndAPauseIsKept() throws Exception {
     WebhookClient client = clientOf("HTTP/1.1 429 Busy|Retry-After: 60|Content-Length: 0||", false);
 
-    assertThat(client.post("event\n")).isEqualTo(429);
-    assertThatThrownBy(() -> client.post("event\n")).hasMessageContaining("Retry-After");
+    assertThat(client.post("event\n", doubts::incrementAndGet)).isEqualTo(429);
+    assertThatThrownBy(() -> client.post("event\n", doubts::incrementAndGet))
+        .hasMessageContaining("Retry-After");
     assertThat(received).hasSize(1);
+    assertThat(doubts).hasValue(0);
     assertThat(heads).contains("Authorization: Basic dXNlcjo=");
   }
 

@@ -19,7 +19,9 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +38,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A webhook against a receiver that refuses some of four records. */
 class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private static final int CHECKS = 30;
+  private static final int HANGS_UP = 0;
 
   private final FakeCoordinator coordinator = new FakeCoordinator();
   private final List<String> losses = new ArrayList<>();
@@ -43,7 +46,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private final long startMs = coordinator.monotonicMs;
   private long firstOffset;
   private long unusedOffset = -1;
-  private int failures;
+  private final AtomicInteger failures = new AtomicInteger();
   private final List<Integer> accepted = new CopyOnWriteArrayList<>();
   private final HttpServer receiver =
       HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -55,8 +58,10 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   private List<Long> refused = List.of();
   private boolean fromOldest = true;
   private FeatureLevel level = FeatureLevel.NEWEST;
-  private final Webhook.Progress keptRepeats = new KeptProgress();
+  private final Map<String, Webhook.Progress> kept = new HashMap<>();
+  private volatile int retryAfterSeconds;
   private int checks = CHECKS;
+  private int enoughAccepted = Integer.MAX_VALUE;
   private int checksLeft;
   private long reachedMs;
 
@@ -180,7 +185,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
 
     assertThat(accepted).containsExactly(3);
     assertThat(refused).containsExactly(1L, 2L);
-    assertThat(failures).isZero();
+    assertThat(failures).hasValue(0);
   }
 
   @ParameterizedTest
@@ -227,7 +232,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
   }
 
   @Test
-  void repeatsThatGet409AreNoLagAndCountAsDeliveredAfterAnHour() throws Exception {
+  void repeatsThatGet409AreNoLagAndCountAsDeliveredOnlyWithA2xx() throws Exception {
     failOverWithRefusedRepeats(3);
     assertThat(reachedMs).isEqualTo(Long.MAX_VALUE);
     Webhook successor = webhook();
@@ -237,7 +242,88 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
 
     coordinator.monotonicMs += 3_600_000;
     run(successor);
+    assertThat(refused).hasSize(3);
+
+    statusOfOffset = offset -> 200;
+    run(successor);
+    assertThat(accepted).containsExactly(3, 0, 1, 2);
     assertThat(refused).isEmpty();
+  }
+
+  @Test
+  void aPauseThatTheReceiverAskedForOutlastsAFailover() throws Exception {
+    AtomicInteger posts = new AtomicInteger();
+    retryAfterSeconds = 600;
+    statusOfOffset = offset -> posts.incrementAndGet() == 1 ? 429 : 200;
+    checks = 3;
+    run(webhook());
+    run(webhook());
+    assertThat(posts).hasValue(1);
+
+    coordinator.monotonicMs += 600_000;
+    checks = CHECKS;
+    run(webhook());
+    assertThat(accepted).containsExactly(0, 1, 2, 3);
+  }
+
+  @Test
+  void aRecordThatGets409AfterAPauseStaysOwed() throws Exception {
+    AtomicInteger posts = new AtomicInteger();
+    retryAfterSeconds = 1;
+    statusOfOffset = offset -> offset > 0 ? 200 : posts.incrementAndGet() == 1 ? 429 : 409;
+    run(webhook());
+
+    assertThat(refused).containsExactly(0L);
+    assertThat(reachedMs).isEqualTo(3);
+  }
+
+  @Test
+  void aRecordThatGets409AfterItsConnectionEndedIsNoLag() throws Exception {
+    AtomicInteger posts = new AtomicInteger();
+    statusOfOffset = offset -> offset > 0 ? 200 : posts.incrementAndGet() == 1 ? HANGS_UP : 409;
+    run(webhook());
+
+    assertThat(accepted).containsExactly(1, 2, 3);
+    assertThat(reachedMs).isEqualTo(Long.MAX_VALUE);
+  }
+
+  @Test
+  void ofManyRefusedRecordsOnlyTheFirstCostsPauses() throws Exception {
+    coordinator.publish(Collections.nCopies(100, new Command.Gap("s0", 1, 2, 3)));
+    statusOfOffset = offset -> offset < 103 && offset % 10 != 9 ? 422 : 200;
+    msPerPost = 1;
+    checks = 400;
+    enoughAccepted = 11;
+    run(webhook());
+
+    assertThat(accepted).hasSize(11).endsWith(103);
+    assertThat(failures).hasValue(4);
+  }
+
+  /** The receiver takes so many posts in the time of each pause. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void underARateLimitNeitherNewRecordsNorThoseSetAsideStarve(int burst) throws Exception {
+    coordinator.publish(Collections.nCopies(26, new Command.Gap("s0", 1, 2, 3)));
+    posted = 4;
+    refused = List.of(0L, 1L, 2L, 3L);
+    AtomicInteger posts = new AtomicInteger();
+    statusOfOffset =
+        offset ->
+            posts.incrementAndGet() > burst * (failures.get() + 1)
+                ? over(posts)
+                : offset < 3 ? 422 : 200;
+    checks = 300;
+    enoughAccepted = 27;
+    run(webhook());
+
+    assertThat(accepted)
+        .containsExactlyInAnyOrderElementsOf(IntStream.range(3, 30).boxed().toList());
+  }
+
+  private static int over(AtomicInteger posts) {
+    posts.decrementAndGet();
+    return 429;
   }
 
   @Test
@@ -340,7 +426,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
         new WebhookSettings(url, Optional.empty(), "", choice, fromOldest),
         100 + coordinator.monotonicMs - startMs,
         log(),
-        name -> name.isEmpty() ? this : keptRepeats);
+        name -> name.isEmpty() ? this : kept.computeIfAbsent(name, any -> new KeptProgress()));
   }
 
   /** The coordinator, less the records that retention or a restore has removed. */
@@ -365,7 +451,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
       try {
         webhook.work(this);
       } catch (IOException refusal) {
-        failures++;
+        failures.incrementAndGet();
         coordinator.monotonicMs += Connector.TIMEOUT_MS;
       }
     }
@@ -376,6 +462,10 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
     int status = statusOfOffset.applyAsInt(offset);
     if (status == 200) {
       accepted.add(offset);
+    } else if (status == HANGS_UP) {
+      throw new IOException("the connection ends");
+    } else if (retryAfterSeconds > 0) {
+      exchange.getResponseHeaders().add("Retry-After", Integer.toString(retryAfterSeconds));
     }
     exchange.sendResponseHeaders(status, -1);
     exchange.close();
@@ -423,7 +513,7 @@ class WebhookTest implements Webhook.Progress, Connector.Assignment {
 
   @Override
   public boolean lasts() {
-    return checksLeft-- > 0;
+    return checksLeft-- > 0 && accepted.size() < enoughAccepted;
   }
 
   @Override
