@@ -7,6 +7,7 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -52,6 +53,10 @@ record KafkaClients(Consumer<byte[], byte[]> consumer, Producer<byte[], byte[]> 
   private static final Duration PATIENCE_WHILE_READING = Duration.ofSeconds(1);
 
   static KafkaClients open(KafkaSettings settings, Map<String, Object> own) {
+    Optional<String> mistake = JaasCheck.mistakeIn(settings);
+    if (mistake.isPresent()) {
+      throw new KafkaException(mistake.get());
+    }
     Map<String, Object> properties = new HashMap<>(DEFAULTS);
     properties.putAll(settings.client());
     properties.putAll(PROMISES);

@@ -2,6 +2,7 @@ package dev.insitu.connectors;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
 import dev.insitu.host.config.KafkaSettings;
@@ -20,7 +21,10 @@ import org.apache.kafka.common.Node;
 import org.apache.kafka.common.PartitionInfo;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.TimeoutException;
+import org.apache.kafka.common.security.plain.PlainLoginModule;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class KafkaClientsTest {
   private static final TopicPartition CUT_OFF = new TopicPartition("in", 1);
@@ -84,6 +88,33 @@ class KafkaClientsTest {
     }
 
     assertThat(asked).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MODULE required username=\"insitu password=\"Staple\";",
+        "MODULE required username=\"insitu\" password=\"k\"Staple\";",
+        "MODULE required password=k Staple;",
+        "MODULE Staple;"
+      })
+  void noWordOfAMistakenLoginIsQuoted(String login) {
+    Map<String, String> client =
+        Map.of(
+            "bootstrap.servers",
+            "",
+            "security.protocol",
+            "sasl_plaintext",
+            "sasl.jaas.config",
+            login.replace("MODULE", PlainLoginModule.class.getName()));
+
+    assertThatThrownBy(
+            () ->
+                KafkaClients.open(new KafkaSettings(client, List.of(), List.of()), Map.of())
+                    .close())
+        .hasMessageContaining("sasl.jaas.config")
+        .hasMessageNotContaining("Staple")
+        .hasNoCause();
   }
 
   private static String encoded(String json) {

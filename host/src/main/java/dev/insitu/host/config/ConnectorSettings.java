@@ -238,8 +238,10 @@ public record ConnectorSettings(
 
   /** What must not reach a log. */
   public Stream<String> secrets() {
-    return Stream.concat(webhook.map(WebhookSettings::receiver).stream(), registries())
-        .flatMap(it -> it.token().stream());
+    Stream<String> tokens =
+        Stream.concat(webhook.map(WebhookSettings::receiver).stream(), registries())
+            .flatMap(it -> it.token().stream());
+    return Stream.concat(tokens, kafka.stream().flatMap(KafkaSettings::passwords));
   }
 
   private Stream<HttpEndpoint> registries() {

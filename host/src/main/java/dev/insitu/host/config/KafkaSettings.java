@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What a node has to do with Kafka. A site's member has sources, and a coordinator topics for the
@@ -28,6 +29,10 @@ public record KafkaSettings(Map<String, String> client, List<Source> sources, Li
           "registry");
 
   private static final Pattern TOPIC = Pattern.compile("[A-Za-z0-9._-]{1,249}");
+  private static final Pattern LOGIN_SECRET =
+      Pattern.compile(
+          "(?i)(?:password|secret)\\s*=\\s*(?:\"((?:[^\"\\\\]++|\\\\.)*+)\"|'?([^\\s;']+))");
+  private static final int SHORTEST_HIDDEN = 8;
 
   /** A topic of events, and the topic for its records that can't be saved. */
   public record Source(
@@ -79,6 +84,23 @@ public record KafkaSettings(Map<String, String> client, List<Source> sources, Li
     Map<String, String> local = new TreeMap<>(client);
     local.entrySet().removeIf(it -> !isLocal(it.getKey(), it.getValue()));
     return local;
+  }
+
+  /**
+   * The passwords among the properties, which a broker or a token's issuer might repeat in an
+   * error. A short one is left out, as hiding it in each word of a log would give it away.
+   */
+  Stream<String> passwords() {
+    Stream<String> ofLogin =
+        LOGIN_SECRET
+            .matcher(client.getOrDefault("sasl.jaas.config", ""))
+            .results()
+            .map(found -> found.group(found.group(1) != null ? 1 : 2).replaceAll("\\\\(.)", "$1"));
+    Stream<String> others =
+        client.entrySet().stream()
+            .filter(it -> it.getKey().matches(".*(password|secret|passphrase)"))
+            .map(Map.Entry::getValue);
+    return Stream.concat(ofLogin, others).filter(it -> it.length() >= SHORTEST_HIDDEN);
   }
 
   private static boolean isLocal(String name, String value) {

@@ -51,7 +51,8 @@ final class Setting {
       }
       return root;
     } catch (JsonProcessingException malformed) {
-      String reason = malformed.getOriginalMessage().replaceAll("(?s)(: | \\().*", "");
+      // What follows quotes the text, which may be a secret that has lost its quotation marks.
+      String reason = malformed.getOriginalMessage().replaceAll("(?s)(: | \\(| ').*", "");
       JsonLocation place = Optional.ofNullable(malformed.getLocation()).orElse(JsonLocation.NA);
       throw mistake(file, place, "not JSON: " + reason, "check the quotes, commas and brackets");
     }

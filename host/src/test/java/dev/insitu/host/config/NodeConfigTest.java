@@ -1,5 +1,6 @@
 package dev.insitu.host.config;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -225,6 +226,26 @@ class NodeConfigTest {
         .isInstanceOf(ConfigException.class)
         .hasMessageStartingWith(file + ":" + place + ": ")
         .hasMessageContainingAll(reason, hint);
+  }
+
+  @Test
+  void kafkasPasswordsAreSecrets() {
+    String json =
+        """
+        {"type": "kafka-alerts", "topic": "t", "client": {"bootstrap.servers": "kafka:9092",
+         "ssl.key.password": "of the key",
+         "sasl.jaas.config": "M required password=\\"of the login\\" clientSecret=unquoted;"}}
+        """;
+
+    assertThat(ConnectorSettings.parse("copy", json.getBytes(UTF_8)).secrets())
+        .containsExactlyInAnyOrder("of the key", "of the login", "unquoted");
+  }
+
+  @Test
+  void aSecretThatLacksItsQuotationMarksIsNotQuoted() {
+    assertThatThrownBy(() -> ConnectorSettings.parse("desk", "{\"token\": Staple}".getBytes(UTF_8)))
+        .hasMessageContaining("not JSON")
+        .hasMessageNotContaining("Staple");
   }
 
   @ParameterizedTest
