@@ -125,6 +125,7 @@ class ClusterConnectorsTest {
   @Test
   @Order(4)
   void aSourceOutlastsARestartDuringACutAndTheLossOfTheLog() throws Exception {
+    cluster.processes().kill(nodes("site").get(0).name());
     put(
         "calls",
         kafka(
@@ -137,16 +138,21 @@ class ClusterConnectorsTest {
     assertNoSecretIsShown();
 
     cluster.processes().cut("s0");
-    restart(nodes("site"), false);
+    restart(nodes("site").subList(1, nodes("site").size()), false);
+    cluster.processes().start(nodes("site").get(0).name());
     produce("g");
     TestCluster.await(() -> site().events().size() >= 7);
     assertThat(site().events()).hasSize(7);
+    Path ofTheAbsent = Path.of(nodes("site").get(0).data(), "connectors");
+    TestCluster.await(() -> Files.exists(ofTheAbsent));
+    assertThat(ofTheAbsent)
+        .hasSameTextualContentAs(Path.of(nodes("site").get(1).data(), "connectors"));
     cluster.processes().heal("s0");
 
     restart(nodes("coordinator"), true);
     TestCluster.await(() -> cluster.attempt("connectors", "list").out().contains("kafka-source"));
     assertThat(cluster.run("restore", root.resolve("backup")).err())
-        .contains("put them again: copy, desk");
+        .contains("put them again: copy, desk", "deleted any of them, do so again: webhook");
     cluster.run("connectors", "delete", "calls");
     Thread.sleep(3_000);
     produce("h");
@@ -168,6 +174,10 @@ class ClusterConnectorsTest {
             "only stands for a secret",
             kafka(sink).replace("ssl.key.password", "config.providers"),
             "node's own node.json",
+            kafka(sink)
+                .replace(
+                    "ssl.key.password", "security.protocol\": \"SASL_SSL\", \"sasl.jaas.config"),
+            "can't use this sasl.jaas.config",
             kafka(source.formatted("s9", "calls", "d")),
             "no site 's9'",
             kafka(source.formatted("s0", "cals", "d")),

@@ -40,7 +40,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.function.IntFunction;
 import java.util.function.LongUnaryOperator;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.producer.KafkaProducer;
@@ -235,15 +234,12 @@ abstract class KafkaFixture implements SiteApi, Connector.Assignment, Webhook.Pr
     var kafka =
         new KafkaSettings(
             Map.of("bootstrap.servers", firstAddresses + broker.address),
-            IntStream.range(0, sources)
-                .mapToObj(
-                    n -> n == 0 ? source : new KafkaSettings.Source("other" + n, "calls", "dead"))
-                .toList(),
+            List.of(source),
             List.of());
     allocatedAtLastSave = THREADS.getCurrentThreadAllocatedBytes();
     new KafkaSource(
             kafka,
-            source,
+            () -> sources,
             this,
             () -> completedFuture(bookmarks),
             (version, atMs) -> atMs <= lastConfirmedMs)

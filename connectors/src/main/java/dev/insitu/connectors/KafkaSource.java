@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -69,25 +70,32 @@ public final class KafkaSource implements Connector {
   private final FetchShare share;
   private final RecordValue.Frames frames;
 
+  /**
+   * @param kafka has one source
+   * @param sources how many this node runs at present, which share the heap
+   */
   public KafkaSource(
       KafkaSettings kafka,
-      KafkaSettings.Source source,
+      IntSupplier sources,
       SiteApi site,
       Supplier<CompletableFuture<Map<String, Long>>> savedBookmarks,
       CatalogCheck coordinators) {
     this.kafka = kafka;
-    this.source = source;
+    this.source = kafka.sources().get(0);
     this.site = site;
     this.savedBookmarks = savedBookmarks;
     this.coordinators = coordinators;
     this.extraFields = new ExtraFields(source);
-    this.share = FetchShare.ofOneAmong(kafka.sources().size());
+    this.share = new FetchShare(sources);
     this.frames =
         source
             .registry()
             .<RecordValue.Frames>map(
                 it ->
-                    new SchemaRegistry(it, it.authority().map(any -> WebhookClient.trusting(it)))
+                    new SchemaRegistry(
+                            it,
+                            it.authority().map(any -> WebhookClient.trusting(it)),
+                            source.topic())
                         ::jsonOf)
             .orElse(RecordValue.Frames.PLAIN);
   }

@@ -71,7 +71,7 @@ class TypedRecordsTest {
     URI url = URI.create("http://localhost:" + server.getAddress().getPort());
     registry =
         new SchemaRegistry(
-            new HttpEndpoint(url, Optional.empty(), Optional.empty()), Optional.empty());
+            new HttpEndpoint(url, Optional.empty(), Optional.empty()), Optional.empty(), "calls");
   }
 
   @AfterEach

@@ -89,9 +89,7 @@ public final class RestoreCommand implements Callable<Integer> {
     boolean allLive = rules.await();
     tell(steps, rules.fallBack(steps.head().getTakenMs()));
     allLive &= rules.await();
-    if (steps.head().getConnectorsCount() > 0) {
-      noteLostConnectors(coordinators, steps.head());
-    }
+    noteLostConnectors(coordinators, steps.head());
     output.result(report, () -> print(report));
     return allLive ? 0 : Failures.FOUND_WANTING;
   }
@@ -99,14 +97,35 @@ public final class RestoreCommand implements Callable<Integer> {
   private void noteLostConnectors(Nodes coordinators, BackupHead head)
       throws IOException, InterruptedException {
     List<String> lost = new ArrayList<>(head.getConnectorsList());
-    coordinators
-        .get("/v1/connectors")
-        .get("connectors")
-        .forEach(it -> lost.remove(it.get("name").asText()));
+    List<String> fromFiles = new ArrayList<>();
+    for (JsonNode connector : connectorsOf(coordinators)) {
+      lost.remove(connector.get("name").asText());
+      if (connector.get("from_file").asBoolean()) {
+        fromFiles.add(connector.get("name").asText());
+      }
+    }
+    if (!fromFiles.isEmpty()) {
+      output.note(
+          "warning: these connectors run with the settings in the nodes' files; if you had put or deleted any of them, do so again: "
+              + String.join(", ", fromFiles));
+    }
     if (!lost.isEmpty()) {
       output.note(
           "warning: a backup holds no connector's settings, and the cluster lacks these; put them again: "
               + String.join(", ", lost));
+    }
+  }
+
+  /** A cluster below level 15 keeps none, and says that it needs that level. */
+  private static JsonNode connectorsOf(Nodes coordinators)
+      throws IOException, InterruptedException {
+    try {
+      return coordinators.get("/v1/connectors").get("connectors");
+    } catch (Nodes.Refused refused) {
+      if (!refused.problem.has("needed_level")) {
+        throw refused;
+      }
+      return Output.JSON.createArrayNode();
     }
   }
 

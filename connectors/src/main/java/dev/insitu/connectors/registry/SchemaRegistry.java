@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -52,6 +53,9 @@ public final class SchemaRegistry {
 
   /** See {@link SchemaIsLate}. */
   public static final int MOST_ASKED_AHEAD = 1_000;
+
+  /** By the authority that each trusts. A client has a thread, and Java 17 can't close one. */
+  private static final Map<Optional<String>, HttpClient> CLIENTS = new ConcurrentHashMap<>();
 
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final JsonFactory WRITERS =
@@ -79,15 +83,21 @@ public final class SchemaRegistry {
   }
 
   private final HttpEndpoint endpoint;
+  private final String topic;
   private final HttpClient http;
   private final Map<Integer, Reader> readers = new HashMap<>();
 
   private final UnknownSchemas unknown = new UnknownSchemas();
 
-  public SchemaRegistry(HttpEndpoint endpoint, Optional<SSLContext> tls) {
+  public SchemaRegistry(HttpEndpoint endpoint, Optional<SSLContext> tls, String topic) {
+    this.topic = topic;
     this.endpoint = endpoint;
+    http = CLIENTS.computeIfAbsent(endpoint.authority(), authority -> newClient(tls));
+  }
+
+  private static HttpClient newClient(Optional<SSLContext> tls) {
     HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    http = tls.map(client::sslContext).orElse(client).connectTimeout(TIMEOUT).build();
+    return tls.map(client::sslContext).orElse(client).connectTimeout(TIMEOUT).build();
   }
 
   /**
@@ -140,6 +150,10 @@ public final class SchemaRegistry {
   private JsonNode schemaWith(int id) throws IOException, UnreadableValue {
     long nowNanos = System.nanoTime();
     JsonNode answer = get("/schemas/ids/" + id);
+    if (!answer.has("schema")) {
+      // Only a subject leads to another context than the default. A producer may use any subject.
+      answer = get("/schemas/ids/%d?subject=%s-value".formatted(id, topic));
+    }
     if (answer.has("schema")) {
       return answer;
     } else if (unknown.isLost(id, nowNanos)) {

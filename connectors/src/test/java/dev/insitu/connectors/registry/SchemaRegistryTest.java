@@ -213,6 +213,15 @@ class SchemaRegistryTest {
     return bytes.toByteArray();
   }
 
+  @Test
+  void aSchemaInAnotherContextIsFoundByTheTopicsSubject() throws Exception {
+    schemas.put(
+        "/sr/schemas/ids/77?subject=calls-value",
+        schema("{\"type\": \"record\", \"name\": \"Empty\", \"fields\": []}"));
+
+    assertThat(read(77, new byte[0])).isEqualTo("{}");
+  }
+
   private static byte[] protobufCall() throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     CodedOutputStream out = CodedOutputStream.newInstance(bytes);
@@ -237,7 +246,7 @@ class SchemaRegistryTest {
   private SchemaRegistry at(String user, String path) {
     URI url = URI.create("http://" + user + "localhost:" + server.getAddress().getPort() + path);
     return new SchemaRegistry(
-        new HttpEndpoint(url, Optional.empty(), Optional.empty()), Optional.empty());
+        new HttpEndpoint(url, Optional.empty(), Optional.empty()), Optional.empty(), "calls");
   }
 
   private static ObjectNode schema(String text) {
@@ -263,7 +272,11 @@ class SchemaRegistryTest {
     JsonNode refusal =
         JSON.createObjectNode()
             .put("error_code", !isKnown ? 401 : path.startsWith("/sr/") ? 40403 : 404);
-    JsonNode body = isKnown ? schemas.getOrDefault(path, refusal) : refusal;
+    JsonNode body =
+        isKnown
+            ? schemas.getOrDefault(
+                path, schemas.getOrDefault(call.getRequestURI().toString(), refusal))
+            : refusal;
     call.sendResponseHeaders(!isKnown ? 401 : body.has("schema") ? 200 : 404, 0);
     JSON.writeValue(call.getResponseBody(), body);
   }

@@ -9,6 +9,7 @@ import dev.insitu.api.routes.ChangeRequest;
 import dev.insitu.api.routes.ConnectorsApi;
 import dev.insitu.api.routes.CoordinatorApi;
 import dev.insitu.connectors.Connector;
+import dev.insitu.connectors.JaasCheck;
 import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.host.config.ConnectorSettings;
@@ -29,6 +30,7 @@ import dev.insitu.server.runtime.NodeRuntime;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
@@ -36,9 +38,12 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Keeps the cluster's connectors in the coordinators' log, and runs those that carry alerts. */
 public final class ConnectorService implements ConnectorsApi, AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(ConnectorService.class);
   private static final long POLL_MS = 200;
 
   private final NodeRuntime runtime;
@@ -50,6 +55,7 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
   private final SourceSender sources;
   private final CoreThread thread;
   private final Semaphore room = new Semaphore(4_096);
+  private OptionalLong warnedLossMs = OptionalLong.empty();
   private CompletableFuture<?> offering = CompletableFuture.completedFuture(true);
 
   /**
@@ -66,7 +72,7 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
     this.changes = changes;
     this.coordinator = coordinator;
     this.progress = progress;
-    own = new NodeConnectors(runtime, (settings, row, all) -> make(settings, row));
+    own = new NodeConnectors(runtime, this::make);
     thread = runtime.newThread("connectors");
     sources = new SourceSender(runtime, state, this::logNews, thread);
   }
@@ -105,7 +111,29 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
       sources.poll();
       if (offering.isDone() && !newsAmong(own.offers()).isEmpty()) {
         offering = logNews(own.offers());
+      } else if (offering.isDone()) {
+        warnOfOlderSettings();
       }
+    }
+  }
+
+  /** Only the log has these connectors, so after a loss nothing can tell what they last were. */
+  private void warnOfOlderSettings() {
+    OptionalLong lossMs = state.lossFoundMs();
+    if (lossMs.equals(warnedLossMs)) {
+      return;
+    }
+    warnedLossMs = lossMs;
+    List<String> older =
+        state.connectors().live().stream()
+            .filter(row -> row.getSite().isEmpty())
+            .filter(row -> row.getFromFile() || row.getChangedMs() < lossMs.orElse(Long.MIN_VALUE))
+            .map(StoredConnector::getName)
+            .toList();
+    if (!older.isEmpty()) {
+      LOG.warn(
+          "The coordinators' log has lost entries, so these connectors may have older settings than before, or may have been deleted. Check them with 'insitu connectors show': {}",
+          String.join(", ", older));
     }
   }
 
@@ -220,6 +248,10 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
       throw Problem.badRequest(
           String.join(" and ", local)
               + " could send a node's files to others, so only a node's own node.json may say that");
+    }
+    Optional<String> mistake = settings.kafka().flatMap(JaasCheck::mistakeIn);
+    if (mistake.isPresent()) {
+      throw Problem.badRequest(mistake.get());
     }
   }
 

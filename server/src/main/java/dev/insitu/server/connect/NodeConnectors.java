@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -27,16 +28,11 @@ import org.slf4j.LoggerFactory;
 final class NodeConnectors {
   private static final Logger LOG = LoggerFactory.getLogger(NodeConnectors.class);
 
-  /** Makes the connector. All that are wanted beside it are given too. */
-  interface Maker {
-    Connector make(ConnectorSettings settings, StoredConnector row, List<ConnectorSettings> all);
-  }
-
-  /** A connector starts anew if any of this changes. Sources share the heap equally. */
-  private record Wanted(String name, String settings, long follows, long sources) {}
+  /** A connector starts anew if any of this changes. */
+  private record Wanted(String name, String settings, long follows) {}
 
   private final NodeRuntime runtime;
-  private final Maker maker;
+  private final BiFunction<ConnectorSettings, StoredConnector, Connector> maker;
   private final long startedMs;
   private final List<ConnectorSettings> inFile;
   private final Set<String> overruled = new HashSet<>();
@@ -45,7 +41,8 @@ final class NodeConnectors {
   private volatile List<ConnectorSettings> running = List.of();
   private volatile List<String> unfit = List.of();
 
-  NodeConnectors(NodeRuntime runtime, Maker maker) {
+  NodeConnectors(
+      NodeRuntime runtime, BiFunction<ConnectorSettings, StoredConnector, Connector> maker) {
     this.runtime = runtime;
     this.maker = maker;
     startedMs = runtime.monotonicMs();
@@ -90,7 +87,6 @@ final class NodeConnectors {
     running = List.copyOf(usable.values());
     unfit = List.copyOf(others);
     running.stream().flatMap(ConnectorSettings::secrets).forEach(Redactor::hide);
-    long sources = running.stream().flatMap(ConnectorSettings::sources).count();
     Map<Wanted, Supplier<Connector>> wanted = new LinkedHashMap<>();
     usable.forEach(
         (row, settings) ->
@@ -98,9 +94,8 @@ final class NodeConnectors {
                 new Wanted(
                     row.getName(),
                     row.getSettings(),
-                    row.getFollowsDeletion() ? row.getCreatedMs() : 0,
-                    sources),
-                () -> maker.make(settings, row, running)));
+                    row.getFollowsDeletion() ? row.getCreatedMs() : 0),
+                () -> maker.apply(settings, row)));
     runtime
         .connectors()
         .follow(wanted.keySet(), it -> Objects.requireNonNull(wanted.get(it)).get());

@@ -3,10 +3,11 @@ package dev.insitu.server.connect;
 import dev.insitu.alertlog.change.ConnectorRows;
 import dev.insitu.connectors.Connector;
 import dev.insitu.host.DataFormat;
-import dev.insitu.host.config.ConnectorSettings;
 import dev.insitu.host.config.KafkaSettings;
 import dev.insitu.host.config.Tokens;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.protocol.proto.SiteConnectors;
@@ -18,9 +19,12 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,7 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * A member's copy of its site's connectors. It lies in the data folder, so that any member can run
  * them while the site is cut off. The member compares it with a gateway's after each start, and
- * otherwise only when a gateway asks. It has a thread of its own.
+ * otherwise only when a gateway asks. A member may miss a change and return during a cut, so from
+ * level 16 on the members also compare theirs, after each start and each change. It has a thread of
+ * its own.
  */
 public final class SiteSources implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SiteSources.class);
@@ -46,25 +52,27 @@ public final class SiteSources implements AutoCloseable {
   private long askMs = Long.MIN_VALUE;
   private int asked;
 
+  /** The other members that are known to have all of these rows, or later ones. */
+  private final Set<String> agreeing = new HashSet<>();
+
+  private long compareMs = Long.MIN_VALUE;
+
   public SiteSources(
       NodeRuntime runtime,
       Supplier<FeatureLevel> level,
-      BiFunction<KafkaSettings, KafkaSettings.Source, Connector> maker) {
+      BiFunction<KafkaSettings, IntSupplier, Connector> maker) {
     this.runtime = runtime;
     this.level = level;
     connectors =
         new NodeConnectors(
-            runtime,
-            (settings, row, all) ->
-                maker.apply(
-                    new KafkaSettings(
-                        settings.kafka().orElseThrow().client(),
-                        all.stream().flatMap(ConnectorSettings::sources).toList(),
-                        List.of()),
-                    settings.sources().findAny().orElseThrow()));
+            runtime, (settings, row) -> maker.apply(settings.kafka().orElseThrow(), this::count));
     thread = runtime.newThread("connectors");
     rows = read();
     saved = rows;
+  }
+
+  private int count() {
+    return connectors.running().size();
   }
 
   public void start() {
@@ -85,15 +93,55 @@ public final class SiteSources implements AutoCloseable {
         send(gateways.get(asked++ % gateways.size()), false);
       }
     }
+    if (level.get().allows(FeatureLevel.V16) && runtime.monotonicMs() >= compareMs) {
+      compareMs = runtime.monotonicMs() + ASK_AGAIN_MS;
+      site().members().stream()
+          .filter(member -> !member.equals(runtime.config().name()) && !agreeing.contains(member))
+          .forEach(member -> runtime.links().send(member, messageOf(rows, false)));
+    }
+  }
+
+  private Topology.Group site() {
+    List<Topology.Group> sites = runtime.topology().sites();
+    return sites.get(Topology.indexOf(sites, runtime.config().name()));
+  }
+
+  private void setRows(List<StoredConnector> later) {
+    if (!later.equals(rows)) {
+      rows = later;
+      agreeing.clear();
+    }
+  }
+
+  private void compareWith(String member, SiteConnectors message) {
+    long latestMs = runtime.nowMs() + Time.CLOCKS_DIFFER_MS;
+    List<StoredConnector> theirs =
+        SourceSender.soundRows(message, site().name(), latestMs, latestMs);
+    setRows(
+        ConnectorRows.merged(
+            rows, rows.size() < SourceSender.MOST_ROWS_OF_A_SITE ? theirs : List.of()));
+    if (Set.copyOf(theirs).containsAll(ConnectorRows.merged(theirs, rows))) {
+      agreeing.add(member);
+    } else {
+      agreeing.remove(member);
+    }
+    poll();
+    if (!message.getAnswer() && saved.equals(rows)) {
+      runtime.links().send(member, messageOf(rows, true));
+    }
   }
 
   /** Any thread may call it. */
   public void receive(String from, SiteConnectors theirs) {
-    if (runtime.topology().coordinators().contains(from) && runtime.clock().isSet()) {
+    if (!runtime.clock().isSet()) {
+      return;
+    } else if (site().members().contains(from)) {
+      thread.execute(() -> compareWith(from, theirs));
+    } else if (runtime.topology().coordinators().contains(from)) {
       thread.execute(
           () -> {
             // The coordinators have seen to it that their rows don't clash.
-            rows = ConnectorRows.merged(theirs.getConnectorsList(), rows);
+            setRows(ConnectorRows.merged(theirs.getConnectorsList(), rows));
             isAnswered |= theirs.getAnswer();
             poll();
             if (!theirs.getAnswer() && saved.equals(rows)) {

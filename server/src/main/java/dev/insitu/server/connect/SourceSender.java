@@ -28,7 +28,7 @@ final class SourceSender {
   private static final long AGAIN_MS = 3_000;
 
   /** A member that is stolen can add few rows, and only of its own site. */
-  private static final int MOST_ROWS_OF_A_SITE = 10 * ConnectorRows.MOST_IN_ONE_PLACE;
+  static final int MOST_ROWS_OF_A_SITE = 10 * ConnectorRows.MOST_IN_ONE_PLACE;
 
   /** What a member is known to have been told. After a loss, it may have more. */
   private record Told(List<StoredConnector> rows, OptionalLong lossMs) {
@@ -81,11 +81,13 @@ final class SourceSender {
       return;
     }
     String site = runtime.topology().sites().get(place).name();
+    // A member gives a client's word back only after the log has lost some.
     List<StoredConnector> offers =
-        theirs.getConnectorsList().stream()
-            .limit(MOST_ROWS_OF_A_SITE)
-            .filter(row -> isSound(row, site))
-            .toList();
+        soundRows(
+            theirs,
+            site,
+            runtime.nowMs() + Time.CLOCKS_DIFFER_MS,
+            state.lossFoundMs().orElse(Time.MIN_TIME));
     var unused =
         log.apply(rowsOf(site).size() < MOST_ROWS_OF_A_SITE ? offers : List.of())
             .thenRunAsync(
@@ -103,15 +105,25 @@ final class SourceSender {
                 thread);
   }
 
-  /** A member gives a client's word back only after the log has lost some. */
-  private boolean isSound(StoredConnector row, String site) {
+  /**
+   * The rows of a member's message that may be believed.
+   *
+   * @param filesUntilMs no row of a file may be dated later
+   * @param clientsUntilMs the same for a client's
+   */
+  static List<StoredConnector> soundRows(
+      SiteConnectors theirs, String site, long filesUntilMs, long clientsUntilMs) {
+    return theirs.getConnectorsList().stream()
+        .limit(MOST_ROWS_OF_A_SITE)
+        .filter(row -> row.getChangedMs() <= (row.getFromFile() ? filesUntilMs : clientsUntilMs))
+        .filter(row -> isSound(row, site))
+        .toList();
+  }
+
+  private static boolean isSound(StoredConnector row, String site) {
     if (!row.getSite().equals(site)
         || !ConnectorSettings.isName(row.getName())
-        || row.getSerializedSize() > 2 * ConnectorSettings.MOST_BYTES
-        || row.getChangedMs()
-            > (row.getFromFile()
-                ? runtime.nowMs() + Time.CLOCKS_DIFFER_MS
-                : state.lossFoundMs().orElse(Time.MIN_TIME))) {
+        || row.getSerializedSize() > 2 * ConnectorSettings.MOST_BYTES) {
       return false;
     }
     try {

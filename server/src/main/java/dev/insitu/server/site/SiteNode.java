@@ -180,10 +180,10 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
         new SiteSources(
             runtime,
             this::level,
-            (kafka, source) ->
+            (kafka, count) ->
                 new KafkaSource(
                     kafka,
-                    source,
+                    count,
                     this,
                     () -> runtime.askUpToDate(site::bookmarks),
                     catalogQuestions));
