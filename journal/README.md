@@ -444,6 +444,14 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Kafka deleted unread records, and nobody was told](unread-records-deleted-in-silence.md)
 - [Odd but successful answers held up a webhook](webhook-and-odd-answers.md)
 - [A webhook's progress and losses were told wrongly](webhook-progress-and-losses.md)
+- [Refused records held up a webhook, and a rate limit stopped it](refusals-and-rate-limits.md)
+- [What a webhook took for a repeat, and for delivered](what-a-webhook-takes-for-delivered.md)
+- [After a loss of the log, a webhook went back to its old address in silence](older-webhook-after-a-loss.md)
+- [A checkpoint that fitted into no entry stopped its site for good](checkpoint-that-fits-no-entry.md)
+- [A slip in the quotes put a Kafka password into the log](kafka-password-in-the-log.md)
+- [A put restarted all of a site's sources](a-put-restarted-all-sources.md)
+- [A member that had missed a put ran no source during a cut](member-that-missed-a-put.md)
+- [A schema in another context of the registry made dead letters](schemas-in-another-context.md)
 
 **Detection, storage and answers**
 - [An alerted absence was called `pending`](alerted-absence-called-pending.md)

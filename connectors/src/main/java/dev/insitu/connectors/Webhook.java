@@ -208,14 +208,15 @@ public final class Webhook implements Connector {
   }
 
   /**
-   * Keeps one note under way while records are accepted, so that posts seldom wait for the log. A
-   * note lists all that are set aside, so a long one is followed by a pause.
+   * Keeps one note under way while records are accepted or set aside, so that posts seldom wait for
+   * the log. A note lists all that are set aside, so one of over a page is followed by a pause.
    */
   private void noteProgress() throws ExecutionException, InterruptedException {
     while (noteUnderWay.isDone() || unnoted + beingNoted >= MOST_UNNOTED) {
       noteUnderWay.get();
       beingNoted = 0;
-      long pauseMs = unnoted == 0 ? CHECKPOINT_MS : Math.min(CHECKPOINT_MS, setAside.size());
+      boolean hasNews = unnoted > 0 || setAside.size() > noted.refused().size();
+      long pauseMs = hasNews ? Math.min(CHECKPOINT_MS, setAside.size() - PAGE) : CHECKPOINT_MS;
       if (unnoted < MOST_UNNOTED && coordinator.monotonicMs() - notedMs < pauseMs) {
         return;
       }
