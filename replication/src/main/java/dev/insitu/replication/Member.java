@@ -303,6 +303,7 @@ final class Member {
               () -> scrubber.copyOf(ByteBuffer.wrap(body).getLong()), workers);
       case READ_SNAPSHOT -> CompletableFuture.supplyAsync(() -> readSnapshot(call, body), workers);
       case READ_PIECE -> CompletableFuture.supplyAsync(() -> readSnapshot(call, body), reader);
+      case PULSE -> serve(caller, Call.APPEND_ENTRIES, body);
       default ->
           raft.map(node -> node.serve(caller, call, body))
               .orElseGet(() -> Peers.refuse("this member has yet to hear from the others"));

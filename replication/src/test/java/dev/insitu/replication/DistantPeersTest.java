@@ -1,6 +1,7 @@
 package dev.insitu.replication;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.replication.LogSettings.Profile;
@@ -17,6 +18,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Semaphore;
+import java.util.function.IntFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -117,17 +120,62 @@ class DistantPeersTest {
     }
   }
 
+  @ParameterizedTest
+  @CsvSource({"m0", "m1"})
+  void whatDecidesWhoLeadsOvertakesAnEntryThatIsBeingCoded(String busy) throws Exception {
+    Semaphore mayCode = new Semaphore(0);
+    IntFunction<FrameCodec> stuck = format -> new Stuck(new CompactFrameCodec(format), mayCode);
+    try (Group group = new Group(root, 2, Profile.WIDE, 0);
+        Peers caller =
+            echoing(group.settings("m0"), busy.equals("m0") ? stuck : CompactFrameCodec::new);
+        Peers callee =
+            echoing(group.settings("m1"), busy.equals("m1") ? stuck : CompactFrameCodec::new)) {
+      Group.await("connections", () -> caller.hasFastLaneTo("m1") && callee.isConnected("m0"));
+      caller.call("m1", Call.READ_ENTRY, new byte[0]).join();
+      CompletableFuture<byte[]> entry = caller.call("m1", Call.FORWARD, Group.bytes("entry"));
+
+      for (Call call : List.of(Call.STATUS, Call.REQUEST_VOTE, Call.PULSE)) {
+        assertThat(caller.call("m1", call, Group.bytes("a")).get(1, MINUTES))
+            .asString()
+            .isEqualTo("a");
+      }
+      assertThat(entry).isNotDone();
+      mayCode.release();
+      assertThat(entry.join()).asString().isEqualTo("entry");
+    }
+  }
+
+  /** It stops at a forwarded entry, whichever way that goes. */
+  private record Stuck(FrameCodec codec, Semaphore mayCode) implements FrameCodec {
+    @Override
+    public byte[] encode(Frame frame) {
+      return codec.encode(waitIfEntry(frame));
+    }
+
+    @Override
+    public Frame decode(byte[] bytes) {
+      return waitIfEntry(codec.decode(bytes));
+    }
+
+    private Frame waitIfEntry(Frame frame) {
+      if (frame.type() == Call.FORWARD.ordinal()) {
+        mayCode.acquireUninterruptibly();
+      }
+      return frame;
+    }
+  }
+
   private static String echo(Peers caller, String text) {
     return new String(caller.call("m1", Call.FORWARD, Group.bytes(text)).join(), UTF_8);
   }
 
   private static Peers echoing(LogSettings settings, List<Integer> sentTypes) throws IOException {
-    Peers peers =
-        new Peers(
-            settings,
-            Runnable::run,
-            format -> new Recorder(new CompactFrameCodec(format), sentTypes),
-            new LinkCounters());
+    return echoing(settings, format -> new Recorder(new CompactFrameCodec(format), sentTypes));
+  }
+
+  private static Peers echoing(LogSettings settings, IntFunction<FrameCodec> codecs)
+      throws IOException {
+    Peers peers = new Peers(settings, Runnable::run, codecs, new LinkCounters());
     peers.open((name, call, body) -> CompletableFuture.completedFuture(body));
     return peers;
   }

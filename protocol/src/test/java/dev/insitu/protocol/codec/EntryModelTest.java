@@ -23,10 +23,13 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -73,6 +76,37 @@ class EntryModelTest {
   }
 
   private final Pipe pipe = new Pipe();
+
+  @Test
+  void largeEntriesThatShrinkLittleAreSeldomModelledAndOthersAlways() {
+    Random random = new Random(1);
+    int modelled = 0;
+    for (int i = 0; i < 32; i++) {
+      byte[] wordy = entryOfKeys(() -> HexFormat.of().formatHex(randomBytes(random)));
+      modelled += pipe.assertCarries(wordy) < wordy.length ? 1 : 0;
+    }
+    assertThat(modelled).isEqualTo(2);
+
+    byte[] repetitive = entryOfKeys(() -> "x".repeat(500));
+    for (int i = 0; i < 32; i++) {
+      assertThat(pipe.assertCarries(repetitive)).isLessThan(repetitive.length / 10);
+    }
+  }
+
+  private static byte[] randomBytes(Random random) {
+    byte[] bytes = new byte[250];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private static byte[] entryOfKeys(Supplier<String> keys) {
+    return CommandCodec.encode(
+        Stream.generate(keys)
+            .limit(40)
+            .<Command>map(
+                key -> new Command.Alert(false, "r", 1, "s", key, 1, 1, 1, 1, List.of(), List.of()))
+            .toList());
+  }
 
   @Test
   void theNumbersOfABlocksEventsAreKeptAtAboutAByteEach() {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -27,6 +28,9 @@ import java.util.function.Supplier;
 final class Followers {
   /** A commit that waits for a follower which is so much farther away is not noticeably slower. */
   private static final long EQUALLY_NEAR_MS = 30;
+
+  /** Entries count as held up once their answer is so much later than the quickest. */
+  private static final long HELD_UP_MS = 100;
 
   /** The library's exchanges with one member. */
   final class Follower {
@@ -47,6 +51,9 @@ final class Followers {
     private long acceptedIndex;
     private long acceptedMs = Long.MIN_VALUE;
 
+    /** When each request with entries left that has yet to be answered. */
+    private final PriorityQueue<Long> unansweredMs = new PriorityQueue<>();
+
     private Follower(String name) {
       this.name = name;
     }
@@ -65,7 +72,28 @@ final class Followers {
         toldIndex = Math.min(sentIndex, request.getCommittedIndex());
       }
       sentMs = clock.nowMs();
+      if (request.getEntriesCount() > 0) {
+        unansweredMs.add(sentMs);
+      }
       return sentMs;
+    }
+
+    /** It has been answered, or has failed. */
+    synchronized void onDone(AppendEntriesRequest request, long leftMs) {
+      if (request.getEntriesCount() > 0) {
+        unansweredMs.remove(leftMs);
+      }
+    }
+
+    /** Whether entries are held up on the way, and a heartbeat can and should overtake them. */
+    boolean needsPulse() {
+      return msUntilPulse() <= 0;
+    }
+
+    private synchronized long msUntilPulse() {
+      return unansweredMs.isEmpty() || !peers.hasFastLaneTo(name)
+          ? Long.MAX_VALUE
+          : unansweredMs.element() + quickestMs + HELD_UP_MS - clock.nowMs();
     }
 
     /**
@@ -127,7 +155,7 @@ final class Followers {
       return quickestMs <= other.quickestMs + EQUALLY_NEAR_MS;
     }
 
-    private synchronized void announceCommit() {
+    synchronized void announceCommit() {
       if (committed.get().index() > toldIndex) {
         sendNotice();
       }
@@ -139,7 +167,7 @@ final class Followers {
      * leader needs answers only half as often, so a notice stands in for every other one.
      */
     void completeWhenHeartbeatIsDue(CompletableFuture<Void> due) {
-      long waitMs = msUntilHeartbeat();
+      long waitMs = Math.min(msUntilHeartbeat(), msUntilPulse());
       if (waitMs > 0) {
         peers.schedule(() -> completeWhenHeartbeatIsDue(due), waitMs);
       } else {

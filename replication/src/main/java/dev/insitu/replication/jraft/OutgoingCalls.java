@@ -15,6 +15,7 @@ import com.google.protobuf.Message;
 import dev.insitu.replication.LogSettings;
 import dev.insitu.replication.disk.LogPosition;
 import dev.insitu.replication.election.ElectionMonitor;
+import dev.insitu.replication.peers.Call;
 import dev.insitu.replication.peers.Peers;
 import java.io.UncheckedIOException;
 import java.util.Optional;
@@ -81,13 +82,31 @@ final class OutgoingCalls implements RpcClient {
     }
     if (node.settings.profile().savesBytes && Followers.isHeartbeat(append)) {
       CompletableFuture<Void> due = new CompletableFuture<>();
-      node.followers.named(member).completeWhenHeartbeatIsDue(due);
-      return due.thenCompose(now -> append(member, append, timeoutMs));
+      Followers.Follower follower = node.followers.named(member);
+      follower.completeWhenHeartbeatIsDue(due);
+      return due.thenCompose(
+          now ->
+              follower.needsPulse()
+                  ? pulse(member, append, timeoutMs)
+                  : append(member, append, timeoutMs));
     }
     CompletableFuture<AppendEntriesRequest> due = new CompletableFuture<>();
     CompletableFuture<Message> answer = due.thenCompose(sent -> append(member, sent, timeoutMs));
     node.followers.pass(member, append, due::complete);
     return answer;
+  }
+
+  /** It can't tell of a commit, so a notice does that, behind the entries. */
+  private CompletableFuture<Message> pulse(
+      String member, AppendEntriesRequest heartbeat, long timeoutMs) {
+    node.followers.named(member).announceCommit();
+    Message pulse = brief(heartbeat).setPrevLogIndex(0).setPrevLogTerm(0).build();
+    return call(member, Call.PULSE, pulse, timeoutMs);
+  }
+
+  /** The connection already says whose message this is. */
+  private static AppendEntriesRequest.Builder brief(AppendEntriesRequest request) {
+    return request.toBuilder().setGroupId("").setServerId("").setPeerId("");
   }
 
   private CompletableFuture<Message> append(
@@ -97,14 +116,13 @@ final class OutgoingCalls implements RpcClient {
       long term = append.getEntries(count - 1).getTerm();
       node.monitor.sending(new LogPosition(term, append.getPrevLogIndex() + count));
     }
-    // The connection already says whose message this is.
-    Message brief = append.toBuilder().setGroupId("").setServerId("").setPeerId("").build();
-    CompletableFuture<Message> call = call(member, brief, timeoutMs);
+    CompletableFuture<Message> call = call(member, brief(append).build(), timeoutMs);
     // Only now, or a notice could overtake the entries that it names.
     Followers.Follower follower = node.followers.named(member);
     long leftMs = follower.onSent(append);
     return call.whenComplete(
         (answer, failure) -> {
+          follower.onDone(append, leftMs);
           if (answer instanceof AppendEntriesResponse response) {
             follower.onAnswer(append, leftMs, response);
             node.followers.onProgress();
@@ -113,9 +131,14 @@ final class OutgoingCalls implements RpcClient {
   }
 
   private CompletableFuture<Message> call(String member, Message request, long timeoutMs) {
+    return call(member, RaftCall.of(request).call(), request, timeoutMs);
+  }
+
+  private CompletableFuture<Message> call(
+      String member, Call call, Message request, long timeoutMs) {
     RaftCall kind = RaftCall.of(request);
     return node.peers
-        .call(member, kind.call(), request.toByteArray())
+        .call(member, call, request.toByteArray())
         .orTimeout(timeoutMs, TimeUnit.MILLISECONDS)
         .thenApply(bytes -> parse(kind, bytes));
   }

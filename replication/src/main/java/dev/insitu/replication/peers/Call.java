@@ -27,10 +27,16 @@ public enum Call {
   /**
    * Fetches a smaller part, unchecked. A member that knows this call also takes {@link BulkLines}.
    */
-  READ_PIECE;
+  READ_PIECE,
+  /** A heartbeat that names no entry, and so may overtake those that are under way. */
+  PULSE;
 
-  /** Whether such calls, and their answers, come in a steady flow while a leader is at work. */
-  boolean isRoutine() {
-    return this == APPEND_ENTRIES || this == FORWARD;
+  /** That of its answer too. What decides who leads waits behind no entry. */
+  Framing.Pace pace() {
+    return switch (this) {
+      case APPEND_ENTRIES, FORWARD -> Framing.Pace.ROUTINE;
+      case STATUS, REQUEST_VOTE, PULSE -> Framing.Pace.URGENT;
+      default -> Framing.Pace.RARE;
+    };
   }
 }

@@ -1,5 +1,6 @@
 package dev.insitu.replication.peers;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.transport.Datagrams;
 import dev.insitu.transport.Frames;
 import dev.insitu.transport.LinkCounters;
@@ -26,10 +27,11 @@ import org.jspecify.annotations.Nullable;
  * are: reliably and in order, but the routine ones as datagrams.
  *
  * <p>Each member's frames are coded on a thread of their own. A voter that catches up keeps that
- * busy, and on a shared one every commit would wait behind its entries.
+ * busy, and on a shared one every commit would wait behind its entries. Urgent frames take the
+ * {@link FastLane} past those threads.
  */
 final class CompactFraming extends ChannelDuplexHandler implements Framing {
-  private record Outgoing(Frame frame, boolean routine) {}
+  private record Outgoing(Frame frame, Pace pace) {}
 
   private final Channel channel;
   private final IntFunction<FrameCodec> codecs;
@@ -42,6 +44,7 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
   // Frames wait for the other end's greeting, which tells their format.
   private final List<Outgoing> waiting = new ArrayList<>();
   private @Nullable FrameCodec codec;
+  private volatile boolean hasFastLane;
   private volatile boolean hasFailed;
 
   CompactFraming(
@@ -71,8 +74,13 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
   }
 
   @Override
-  public void send(Frame frame, boolean routine) {
-    channel.writeAndFlush(new Outgoing(frame, routine), channel.voidPromise());
+  public void send(Frame frame, Pace pace) {
+    channel.writeAndFlush(new Outgoing(frame, pace), channel.voidPromise());
+  }
+
+  @Override
+  public boolean hasFastLane() {
+    return hasFastLane;
   }
 
   @Override
@@ -96,6 +104,7 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
     transport().receive(signalOrPayload);
     if (signalOrPayload instanceof Signal.Greeting greeting) {
       codec = codecs.apply(greeting.version());
+      hasFastLane = greeting.version() >= FeatureLevel.V16.linkFormat();
       sendWaiting();
     }
   }
@@ -104,23 +113,32 @@ final class CompactFraming extends ChannelDuplexHandler implements Framing {
     FrameCodec known = codec;
     if (known != null) {
       for (Outgoing outgoing : waiting) {
-        code(
-            () -> known.encode(outgoing.frame()),
-            payload -> {
-              transport().send(payload, outgoing.routine());
-              transport().flush();
-            });
+        if (hasFastLane && outgoing.pace() == Pace.URGENT) {
+          transmit(FastLane.uncoded(outgoing.frame()), outgoing.pace());
+        } else {
+          code(
+              () -> known.encode(outgoing.frame()),
+              coded -> transmit(hasFastLane ? FastLane.escaped(coded) : coded, outgoing.pace()));
+        }
       }
       waiting.clear();
     }
   }
 
+  private void transmit(byte[] payload, Pace pace) {
+    transport().send(payload, pace == Pace.ROUTINE);
+    transport().flush();
+  }
+
   private void deliver(byte[] payload) {
     FrameCodec known = codec;
-    if (known != null) {
-      code(
-          () -> known.decode(payload),
-          frame -> channel.pipeline().context(this).fireChannelRead(frame));
+    Consumer<Frame> next = frame -> channel.pipeline().context(this).fireChannelRead(frame);
+    if (hasFastLane && FastLane.isUncoded(payload)) {
+      // An answer is written at once, and the transport is in the middle of a delivery.
+      Frame frame = FastLane.frameOf(payload);
+      channel.eventLoop().execute(() -> handOn(frame, next));
+    } else if (known != null) {
+      code(() -> known.decode(hasFastLane ? FastLane.unescaped(payload) : payload), next);
     }
   }
 

@@ -8,12 +8,20 @@ interface Framing {
   /** The other end has proved that it is this member. It is called before any frame is sent. */
   void open(String member);
 
-  /**
-   * Sends a frame, from any thread.
-   *
-   * @param routine whether it is of a kind that comes in a steady flow
-   */
-  void send(Frame frame, boolean routine);
+  /** What a frame is, for how it travels. */
+  enum Pace {
+    /** Of a kind that comes in a steady flow. */
+    ROUTINE,
+    RARE,
+    /** It may overtake frames of the other two. */
+    URGENT
+  }
+
+  /** Sends a frame, from any thread. */
+  void send(Frame frame, Pace pace);
+
+  /** Whether an urgent frame does overtake others. */
+  boolean hasFastLane();
 
   /** Whether a routine frame can be lost, and is then sent again only once another follows it. */
   boolean needsProbes();

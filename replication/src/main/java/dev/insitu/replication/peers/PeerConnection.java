@@ -6,6 +6,7 @@ import dev.insitu.host.Timers;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.codec.WireException;
 import dev.insitu.replication.LogSettings;
+import dev.insitu.replication.peers.Framing.Pace;
 import dev.insitu.transport.LinkSecurity;
 import dev.insitu.transport.VersionRange;
 import io.netty.channel.Channel;
@@ -19,6 +20,7 @@ import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -63,6 +65,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   /** The latest {@link Call#HELLO}. */
   private volatile CompletableFuture<?> greeting = CompletableFuture.completedFuture(null);
 
+  /** The log that the other end is known to take this end's calls for. */
+  private volatile OptionalLong knownLogId = OptionalLong.empty();
+
   /** The least that any routine call has taken. */
   private volatile long roundTripMs = LogSettings.ELECTION_TIMEOUT_MS;
 
@@ -105,6 +110,10 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     return greeting;
   }
 
+  boolean hasFastLane() {
+    return isReady() && framing().hasFastLane();
+  }
+
   int unanswered() {
     return pending.size();
   }
@@ -121,7 +130,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
   void hello() {
     ByteBuffer body =
         ByteBuffer.allocate(FORMATS_BYTES + 2 * Long.BYTES).put(Peers.FORMATS.encode());
-    greeting = call(Call.HELLO, body.putLong(logId.getAsLong()).putLong(sharding).array());
+    long id = logId.getAsLong();
+    greeting = call(Call.HELLO, body.putLong(id).putLong(sharding).array());
+    greeting.thenRun(() -> knownLogId = OptionalLong.of(id));
   }
 
   private void onHello(int number, byte[] body) {
@@ -133,7 +144,7 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
       refuse("its deployment file has another shardSecret or beatMs");
     } else {
       commonFormat = common.getAsInt();
-      send(new Frame(Frame.ANSWER, number, new byte[0]), false);
+      send(new Frame(Frame.ANSWER, number, new byte[0]), Pace.RARE);
     }
   }
 
@@ -164,8 +175,8 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     int number = numbers.updateAndGet(last -> last % Integer.MAX_VALUE + 1);
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     pending.put(number, answer);
-    send(new Frame(call.ordinal(), number, body), call.isRoutine());
-    if (call.isRoutine() && framing().needsProbes()) {
+    send(new Frame(call.ordinal(), number, body), paceOf(call));
+    if (call.pace() == Pace.ROUTINE && framing().needsProbes()) {
       long sentNanos = System.nanoTime();
       answer.thenRun(
           () ->
@@ -180,8 +191,15 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     return answer;
   }
 
+  /** No call overtakes the greeting that names its log. */
+  private Pace paceOf(Call call) {
+    return call.pace() == Pace.URGENT && !knownLogId.equals(OptionalLong.of(logId.getAsLong()))
+        ? Pace.RARE
+        : call.pace();
+  }
+
   void tell(Call call, byte[] body) {
-    send(new Frame(call.ordinal(), Frame.UNANSWERED, body), call.isRoutine());
+    send(new Frame(call.ordinal(), Frame.UNANSWERED, body), paceOf(call));
   }
 
   /**
@@ -208,9 +226,9 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     return Math.max(Timeouts.ROUND_TRIP_MS, roundTripMs + ANSWER_SLACK_MS);
   }
 
-  private void send(Frame frame, boolean routine) {
+  private void send(Frame frame, Pace pace) {
     if (channel.isActive()) {
-      framing().send(frame, routine);
+      framing().send(frame, pace);
     }
   }
 
@@ -265,15 +283,15 @@ final class PeerConnection extends SimpleChannelInboundHandler<Frame> {
     if (number == Frame.UNANSWERED) {
       return;
     }
-    boolean routine = type < CALLS.length && CALLS[type].isRoutine();
+    Pace pace = type < CALLS.length ? CALLS[type].pace() : Pace.RARE;
     answer.whenComplete(
         (result, failure) -> {
           if (failure == null) {
-            send(new Frame(Frame.ANSWER, number, result), routine);
+            send(new Frame(Frame.ANSWER, number, result), pace);
           } else {
             Throwable cause = Objects.requireNonNullElse(failure.getCause(), failure);
             byte[] reason = String.valueOf(cause.getMessage()).getBytes(UTF_8);
-            send(new Frame(Frame.REFUSAL, number, reason), false);
+            send(new Frame(Frame.REFUSAL, number, reason), pace == Pace.ROUTINE ? Pace.RARE : pace);
           }
         });
   }

@@ -273,9 +273,16 @@ public final class Peers implements AutoCloseable {
     return dialled != null && dialled.connection().isReady();
   }
 
+  /** Whether a {@link Call#PULSE} to this member would be known, and would overtake entries. */
+  public boolean hasFastLaneTo(String name) {
+    Dialled dialled = outgoing.get(name);
+    return dialled != null && dialled.connection().hasFastLane();
+  }
+
   /**
-   * Calls to one member arrive in order. A call fails at once without a connection, and within
-   * seconds if the member falls silent. The answer comes on the network's thread.
+   * Calls to one member arrive in order, but for the urgent ones. A call fails at once without a
+   * connection, and within seconds if the member falls silent. The answer comes on the network's
+   * thread.
    */
   public CompletableFuture<byte[]> call(String name, Call call, byte[] body) {
     Dialled dialled = outgoing.get(name);

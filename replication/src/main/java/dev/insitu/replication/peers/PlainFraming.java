@@ -30,13 +30,18 @@ final class PlainFraming extends MessageToMessageDecoder<ByteBuf> implements Fra
   public void open(String member) {}
 
   @Override
-  public void send(Frame frame, boolean routine) {
+  public void send(Frame frame, Pace pace) {
     ByteBuf header = Unpooled.buffer(LENGTH_BYTES + HEADER_BYTES);
     header.writeMedium(HEADER_BYTES + frame.body().length);
     header.writeByte(frame.type()).writeInt(frame.number());
     channel.writeAndFlush(
         Unpooled.wrappedBuffer(header, Unpooled.wrappedBuffer(frame.body())),
         channel.voidPromise());
+  }
+
+  @Override
+  public boolean hasFastLane() {
+    return false;
   }
 
   @Override

@@ -33,6 +33,15 @@ public final class EntryModel {
    */
   static final int MOST_MODELLED_BYTES = 192 << 10;
 
+  /**
+   * A long text that is new takes ten times as long to model as to copy, and shrinks by little. So
+   * once an entry of this size has kept most of its bytes, a run of such entries goes as it is.
+   */
+  private static final int LARGE_BYTES = 16 << 10;
+
+  private static final double POOR_SHARE = 0.45;
+  private static final int UNMODELLED_RUN = 15;
+
   private static final int CHECKSUM_BITS = 16;
   private static final int MOST_OWNERS = 16;
   private static final Command BLANK = new Command.Trim(0);
@@ -89,6 +98,7 @@ public final class EntryModel {
   /** The keys of the last checkpoints. Those that wait for a site are listed again and again. */
   private final Map<String, List<OpenKey>> listedByShards = new HashMap<>();
 
+  private int unmodelledLeft;
   private int listedPlace;
   private long lastFence;
   private long lastBeat;
@@ -119,7 +129,11 @@ public final class EntryModel {
 
   /** Takes any bytes, and the decoder none. */
   public byte[] code(byte[] given) {
-    List<Command> commands = commandsOf(given);
+    boolean isLarge = given.length >= LARGE_BYTES;
+    boolean isSpared = isLarge && unmodelledLeft > 0;
+    unmodelledLeft -= isSpared ? 1 : 0;
+    List<Command> commands = isSpared ? List.of() : commandsOf(given);
+    double startBits = coder.positionBits();
     if (flag(Flag.MODELLED, !commands.isEmpty())) {
       byte[] entry =
           CommandCodec.encode(
@@ -128,6 +142,9 @@ public final class EntryModel {
         // Replicas that differed would be far worse than a connection that breaks.
         int checksum = checksumOf(entry);
         require(coder.raw(CHECKSUM_BITS, checksum) == checksum, "a log entry is garbled");
+        if (isLarge && coder.positionBits() - startBits > POOR_SHARE * Byte.SIZE * given.length) {
+          unmodelledLeft = UNMODELLED_RUN;
+        }
         return entry;
       }
     }
