@@ -107,3 +107,9 @@ until the absent one is back, or the operator accepts the risk. So a group that 
 Since every start is gated, dropping damaged data is safe. The log is cut at its first bad record, and all before it is kept, because a power cut may tear the last write on all members at once. Damage that is [no such tear](damaged-last-log-file.md) makes the disk count as lost. A bad term
 or snapshot moves all files aside. A group of one has no peers, and refuses to start instead, unless only its last segment is torn. The `Scrubber` rereads 256 kB a second and mends
 committed entries in place from a peer. It reads through the page cache, so it sees rot on the disk only once a page has been evicted.
+
+## Why a rebooted member waits for one that is gone
+
+Take three members. C is cut off, and A and B acknowledge a batch. Then A goes, and B's machine starts again from a snapshot of its disk that lacks the batch.
+C has seen both fall silent and B come back, and B sees a sound disk after a reboot. That is all that they see too if B has merely rebooted, and nothing was acknowledged.
+So whatever lets them go on in the second case does so in the first, and drops a batch that A still has. Only A, or an operator who accepts that risk, can end the wait.
