@@ -294,6 +294,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [What a stolen member can always do to its own site](what-a-lying-leader-can-do.md)
 
 **Stalls**
+- [One batch of wordy events kept the alert log electing leaders](votes-behind-entries.md)
 - [A voter never caught up with a large store](fetching-a-snapshot.md)
 - [Pushed keys filled a site's heap, and no leader finished its report](report-that-no-leader-finishes.md)
 - [A leader with a small heap stalled a rule, although the other members had room](full-leader-stalls-a-rule.md)

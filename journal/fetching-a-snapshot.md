@@ -40,7 +40,8 @@ The first bulk connections were all dropped: Netty sends a server name only if i
 
 ## Measurements
 
-[Sizing](../docs/sizing.md#catching-up) has the times.
+[Sizing](../docs/sizing.md#catching-up) has the times. On the same cores, a store of 262 MB went from 0.8.0 to a voter and a mirror of this build, and the other way, each in 24 to 58 s.
+With clocks that ran eight times as fast, and so with a very uneven delay, 560 MB took seven minutes of those clocks, in one piece.
 
 ## Tests
 

@@ -25,7 +25,7 @@ We went through every other field of the handlers. Each is stored, is a cache th
 ## Tests
 
 - `SnapshotTest` now gives half of its alerts a premise. It fails without the fix.
-- Every run of the ordeal ends with `CrashCheck`. That replays the committed log with a new state machine wherever two kinds of command meet for the 1st, 2nd, 4th time and so on, and compares all rows. It found nothing else in 24 seeds. It did not find this bug in ten seeds with failing appends either, since the premise that it crashes at must be one that fails.
+- Every run of the ordeal ends with `CrashCheck`. That replays the committed log with a new state machine wherever two kinds of command meet for the 1st, 2nd, 4th time and so on, and compares all rows. It found nothing else in 24 seeds. Its first version also missed this bug, in ten seeds with failing appends. It now counts a refused command as a kind of its own, since only a premise that fails matters. We have not seen that version catch the bug.
 - `EqualMembersTest.aCopyAfterAnyWriteGivesTheSameArchives` starts a site's member from a copy after each write. Only a key's `lastSeenMs` and its cached load differ, which each member notes as it indexes. They decide only when the leader looks at a key. The test has no late stream.
 
 ## Cost
