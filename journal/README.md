@@ -135,6 +135,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 
 **Missed, double or wrong answers**
 - [`E164` made a foreign number domestic](foreign-numbers-made-domestic.md)
+- [A standby took an exhibit for a plain push](exhibit-lost-in-the-feed.md)
 - [A snapshot between two writes made a coordinator's log differ for good](premise-on-the-heap.md)
 - [An alert whose command threw was lost without a gap](alert-whose-command-throws.md)
 - [A site that had missed a raise of the lateness gave false alerts and silent misses](missed-raise-of-a-lateness.md)

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.feed;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import java.util.function.Supplier;
 import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
@@ -32,6 +34,7 @@ final class FedReader {
   private final SentLog log;
   private final RecentBlocks blocks;
   private final int beatMs;
+  private final Supplier<FeatureLevel> level;
   private final Deque<Waiting> waiting = new ArrayDeque<>();
   private PushNames names;
 
@@ -39,11 +42,12 @@ final class FedReader {
   private long position;
   private long movedMs;
 
-  FedReader(SentLog log, RecentBlocks blocks, int beatMs) {
+  FedReader(SentLog log, RecentBlocks blocks, int beatMs, Supplier<FeatureLevel> level) {
+ this.level = level;
     this.log = log;
     this.blocks = blocks;
     this.beatMs = beatMs;
-    this.names = new PushNames(blocks, 0, 0, beatMs, id -> null);
+    this.names = new PushNames(blocks, 0, 0, beatMs, id -> null, level);
   }
 
   void add(Fed fed, long nowMs) {
@@ -91,7 +95,7 @@ final class FedReader {
     if (fed.until() > blocks.position()) {
       return fed.items();
     } else if (names.after != fed.after() || names.until != fed.until()) {
-      names = new PushNames(blocks, fed.after(), fed.until(), beatMs, lanes);
+      names = new PushNames(blocks, fed.after(), fed.until(), beatMs, lanes, level);
     }
     List<Fed.Item> items = new ArrayList<>();
     int checksum = 0;
@@ -105,7 +109,7 @@ final class FedReader {
       if (pushes == null) {
         return fed.items();
       }
-      checksum += pushes.stream().mapToInt(PushNames::checksumOf).sum();
+      checksum += pushes.stream().mapToInt(names::checksumOf).sum();
       List<Statement> all = new ArrayList<>(pushes);
       all.addAll(rest.statements());
       items.add(new Fed.Item(item.seat(), rest.share(rest.shards(), all)));

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.feed;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import java.util.function.Supplier;
 import dev.insitu.alertlog.sent.Keying;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Lane;
@@ -98,12 +100,14 @@ final class PushNames {
   private final RecentBlocks blocks;
   private final int beatMs;
   private final IntFunction<@Nullable Lane> lanes;
+  private final Supplier<FeatureLevel> level;
   private final Map<SiteId, Events> bySite = new HashMap<>();
   private final Map<Integer, Reader> readers = new HashMap<>();
 
   /** For the blocks after one position, and up to another. */
   PushNames(
-      RecentBlocks blocks, long after, long until, int beatMs, IntFunction<@Nullable Lane> lanes) {
+      RecentBlocks blocks, long after, long until, int beatMs, IntFunction<@Nullable Lane> lanes, Supplier<FeatureLevel> level) {
+ this.level = level;
     this.blocks = blocks;
     this.after = after;
     this.until = until;
@@ -266,13 +270,20 @@ final class PushNames {
     return -Math.floorDiv(-row.event().time(), beatMs);
   }
 
-  /** Only pushes count, since all else is told in full. */
-  static int checksumOf(Statement statement) {
+  /**
+   * Only pushes count, since all else is told in full. Whether one is an exhibit is told against
+   * the width of its row, and for a moment after a stream has gained a column the two ends differ on
+   * that. Ends that differ on the level just fail the check.
+   */
+  int checksumOf(Statement statement) {
     if (!(statement instanceof Push push)) {
       return 0;
     }
     long hash = (push.timeMs() * 31 + push.seq()) * 31 + push.key().hashCode();
     hash = (hash * 31 + push.columns().columns().hashCode()) * 31 + push.values().size();
+    if (push.isExhibit() && level.get().allows(FeatureLevel.V16)) {
+      hash = ~hash;
+    }
     return (int) HashCommon.murmurHash3(hash);
   }
 

@@ -1,5 +1,7 @@
 package dev.insitu.coordinator.feed;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
+import java.util.function.Supplier;
 import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.state.SiteId;
@@ -58,6 +60,7 @@ public final class RelayFeed implements StandbyFeed {
   private SiteIds sites;
   private final int beatMs;
   private final Network network;
+  private final Supplier<FeatureLevel> level;
   private final long mostBytes;
   private final ToLongFunction<List<Statement>> heapBytes;
   private IntFunction<@Nullable Lane> lanes;
@@ -106,6 +109,7 @@ public final class RelayFeed implements StandbyFeed {
       int beatMs,
       Network network,
       SentLog log,
+      Supplier<FeatureLevel> level,
       long mostBytes,
       ToLongFunction<List<Statement>> heapBytes,
       IntFunction<@Nullable Lane> lanes,
@@ -117,7 +121,8 @@ public final class RelayFeed implements StandbyFeed {
     this.heapBytes = heapBytes;
     blocks = new RecentBlocks(mostBytes);
     log.setFollower(blocks);
-    reader = new FedReader(log, blocks, beatMs);
+    this.level = level;
+    reader = new FedReader(log, blocks, beatMs, level);
     relist(sites, lanes, outlet);
   }
 
@@ -297,7 +302,7 @@ public final class RelayFeed implements StandbyFeed {
             .mapToLong(site -> site.getValue().unsent().iterator().next().position())
             .reduce(blocks.position(), Math::min);
     Parcel parcel =
-        new Parcel(gateway, new PushNames(blocks, after, blocks.position(), beatMs, lanes));
+        new Parcel(gateway, new PushNames(blocks, after, blocks.position(), beatMs, lanes, level));
     int firstSeat = Objects.requireNonNullElse(firstSeats.remove(gateway), 0);
     Collections.rotate(
         ofGateway,

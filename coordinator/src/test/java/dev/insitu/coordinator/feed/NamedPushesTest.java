@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.feed;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import static dev.insitu.coordinator.feed.RelayFeedTest.TOPOLOGY;
 import static dev.insitu.coordinator.feed.RelayFeedTest.viewOf;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -299,7 +300,7 @@ class NamedPushesTest implements Network {
         SITES,
         BEAT_MS,
         this,
-        log.sent(),
+        log.sent(), () -> FeatureLevel.NEWEST,
         1 << 20,
         statements -> 100L * statements.size(),
         LANES::get,

@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.feed;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -170,7 +171,7 @@ class RelayFeedTest implements Network {
         SITES,
         BEAT_MS,
         this,
-        new AlertLogStateMachine(TOPOLOGY, new InMemoryStore()).sent(),
+        new AlertLogStateMachine(TOPOLOGY, new InMemoryStore()).sent(), () -> FeatureLevel.NEWEST,
         MOST_BYTES,
         statements -> 100L * statements.size(),
         id -> null,

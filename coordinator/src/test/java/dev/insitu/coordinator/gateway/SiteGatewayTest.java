@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.gateway;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -192,7 +193,7 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
             new SiteIds(TOPOLOGY),
             TOPOLOGY.beatMs(),
             this,
-            log.sent(),
+            log.sent(), () -> FeatureLevel.NEWEST,
             0,
             some -> 0,
             id -> null,

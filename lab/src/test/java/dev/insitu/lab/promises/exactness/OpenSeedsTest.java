@@ -53,6 +53,32 @@ class OpenSeedsTest {
     assertThat(violationsBesideLateness(10_100_001_003_310_006L, false)).isEmpty();
   }
 
+  /** It is mended. A standby had taken an exhibit of a widened join for a plain push. */
+  @Test
+  void aPromotedStandbyHasTheExhibitsOfAWidenedJoin() {
+    assertThat(violationsBesideLateness(10_113_000_551_700_053L, true)).isEmpty();
+  }
+
+  /** One of its alerts names two healthy sites, too. */
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void thePendingListLeavesOutNoWindow() {
+    List<Violation> found = violationsBesideLateness(10_113_000_551_700_111L, true);
+
+    assertThat(found)
+        .allMatch(it -> it.kind() == Kind.UNHEARD || it.detail().startsWith("PendingPage"));
+    KnownBug.breaks(() -> assertThat(found).noneMatch(it -> it.kind() == Kind.STATUS));
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = KnownBug.class)
+  void noRuleSaysLiveWhileAnAlertWaitsForMinutes() {
+    List<Violation> found = violationsBesideLateness(1_023_000_551_710_061L, true);
+
+    assertThat(found).allMatch(it -> it.detail().startsWith("LagAnswer[rule=wide,"));
+    KnownBug.breaks(() -> assertThat(found).isEmpty());
+  }
+
   private static List<Violation> violationsBesideLateness(long seed, boolean apart) {
     return new Ordeal(seed, apart, null)
         .run().verdict().violations().stream().filter(it -> it.kind() != Kind.LATE).toList();
