@@ -32,6 +32,7 @@ import dev.insitu.server.runtime.NodeMetrics;
 import dev.insitu.server.runtime.NodeRuntime;
 import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.server.runtime.Role;
+import dev.insitu.site.EntryDraft;
 import dev.insitu.site.Site;
 import dev.insitu.site.ids.IdLimits;
 import dev.insitu.site.list.SiteLists;
@@ -496,11 +497,22 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   }
 
   private CompletableFuture<List<Receipt>> append(List<byte[]> batches) {
-    return runtime
-        .log()
-        .append(site.entryFor(batches, runtime.savingMs()))
+    CompletableFuture<byte[]> entry = new CompletableFuture<>();
+    finish(site.draft(batches), monotonicMs(), entry);
+    return entry
+        .thenCompose(runtime.log()::append)
         .whenCompleteAsync((result, failure) -> {}, runtime.core()::executeAtOnce)
         .thenApply(BatchCodec::receipts);
+  }
+
+  private void finish(EntryDraft draft, long sinceMs, CompletableFuture<byte[]> entry) {
+    if (draft.advance()) {
+      runtime.core().execute(() -> finish(draft, sinceMs, entry));
+    } else if (saves.doubts(sinceMs)) {
+      entry.completeExceptionally(Problem.unavailable(ASKING_FOR_TIME));
+    } else {
+      entry.complete(site.entryFor(draft, runtime.savingMs()));
+    }
   }
 
   @Override
