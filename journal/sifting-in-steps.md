@@ -11,5 +11,6 @@ Refusing such a batch as too costly would have been simpler. But whether rows ar
 
 ## Cost and test
 
+With 300,000 ids held, 50,000 shuffled repeats gave a longest task of 0.05 to 0.1 s, against 0.3 to 0.45 s before. Their answer took 0.6 s either way. These are three batches for each build, on a busy machine.
 Other clients' batches may overtake a large one. If one of those shares an id with it, it is sifted again. Packing 50,000 rejected rows is still one task.
 `SavedIdsTest` saves other batches, and passes a checkpoint, between the steps.
