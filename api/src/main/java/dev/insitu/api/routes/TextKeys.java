@@ -22,7 +22,8 @@ final class TextKeys {
   private TextKeys() {}
 
   static String meantBy(String typed, Operand key) {
-    if (!isSpelling(key) || isKey(typed, key)) {
+    Operand constant = new Predicate.Literal(new Value.Text(typed));
+    if (!isSpelling(key) || sources(key).anyMatch(constant::equals) || isKey(typed, key)) {
       return typed;
     }
     // An expression that would change its result again, as CONCAT does, may have made the text.
@@ -47,11 +48,16 @@ final class TextKeys {
         : Optional.empty();
   }
 
-  /** Whether the key is another form of the texts that it reads, and no class that they fall in. */
+  /** Whether the key is another form of one column, and no class that its texts fall in. */
   private static boolean isSpelling(Operand key) {
     Set<Operand> spelled = sources(key).collect(Collectors.toSet());
-    return Expressions.leaves(key)
-            .allMatch(it -> it instanceof Predicate.Literal || spelled.contains(it))
+    List<Operand> read =
+        Expressions.leaves(key)
+            .filter(it -> !(it instanceof Predicate.Literal))
+            .distinct()
+            .toList();
+    return read.size() == 1
+        && spelled.containsAll(read)
         && spelled.stream()
             .allMatch(it -> !(it instanceof Predicate.Case choice) || fallsBack(choice));
   }

@@ -59,6 +59,17 @@ class KeySpellingTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"COALESCE(LOWER(mail), account)", "COALESCE(LEFT(mail, 4), 'AC-1207')"})
+  void aKeyThatAFallbackHasGivenIsLeftAsItIs(String partition) {
+    Rule rule =
+        Script.parseRule(
+            "CREATE RULE r ON pay PARTITION BY " + partition + " WITHIN 1 HOUR HAVING COUNT(*) > 1",
+            List.of(Script.parseStream("CREATE STREAM pay (mail TEXT NULL, account TEXT)")));
+
+    assertThat(KeySpelling.of(rule.key(), "AC-1207")).isEqualTo("AC-1207");
+  }
+
   @Test
   void aPhoneNumberMeansItsKeyInAnyForm() {
     Rule rule = rule("E164(shop, 'HR')");
