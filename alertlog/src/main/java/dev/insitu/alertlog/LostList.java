@@ -6,9 +6,11 @@ import dev.insitu.alertlog.list.ListHandler;
 import dev.insitu.alertlog.list.ListRows;
 import dev.insitu.protocol.list.Change;
 import dev.insitu.protocol.list.ListVersions;
+import dev.insitu.protocol.proto.CommitListUpload;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListPage;
+import dev.insitu.protocol.proto.ListRun;
 import dev.insitu.protocol.proto.ListVersion;
 import java.util.List;
 import java.util.Map;
@@ -69,6 +71,16 @@ public record LostList(
             .filter(site -> state.lists().heldBy(site, list).getNumber() > 0)
             .count();
     return copies == 1 && held.getChangedMs() < state.lossFoundMs().orElse(Long.MIN_VALUE);
+  }
+
+  /** Ends its upload. Sites take only a later version than their own. */
+  public CommitListUpload.Builder commit(ListRun.Builder run, long nowMs) {
+    return CommitListUpload.newBuilder()
+        .setList(head.getName())
+        .setBase(run)
+        .setLacksReasons(true)
+        .setAtMs(Math.max(nowMs, version.getChangedMs() + 1))
+        .setEditedMs(editedMs(version));
   }
 
   /** One of its entries, with the sites' expiry, and the reason that the log still has. */

@@ -1,5 +1,6 @@
 package dev.insitu.alertlog.list;
 
+import dev.insitu.protocol.proto.EntryPast;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
@@ -176,8 +177,11 @@ final class Uploads {
     changed.forEach(
         (text, edit) -> {
           ListEntry filed = rows.filed(commit.getBase(), text);
-          ListOrder.Judged judged = order.judge(filed, edit, lists.pasts().of(head, text));
-          lists.pasts().noteJudged(batch, head.getName(), text, judged.past(), floor);
+          EntryPast past = lists.pasts().of(head, text);
+          ListOrder.Judged judged = order.judge(filed, edit, past);
+          if (past.hasIndexedIn() || !judged.past().equals(past)) {
+            lists.pasts().noteJudged(batch, head.getName(), text, judged.past(), floor);
+          }
           ListEntry entry = judged.entry();
           next.setSize(
               next.getSize() + (entry.getPresent() ? 1 : 0) - (filed.getPresent() ? 1 : 0));

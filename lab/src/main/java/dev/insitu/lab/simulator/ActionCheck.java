@@ -54,6 +54,7 @@ final class ActionCheck implements StateHandler {
     final long id;
     final Set<String> listed;
     final Set<String> file = new HashSet<>();
+    final Map<String, Long> expiries = new HashMap<>();
     final Set<String> edited = new HashSet<>();
     final Set<String> expired = new HashSet<>();
 
@@ -79,6 +80,8 @@ final class ActionCheck implements StateHandler {
   /** The puts that have left out an entry which expired while they were on their way. */
   private final Map<Place, Long> perhapsRemovedMs = new HashMap<>();
 
+  private final Map<Place, Long> editedMs = new HashMap<>();
+  private final Map<Place, List<Bar>> barsByPlace = new HashMap<>();
   private final Map<String, Put> puts = new HashMap<>();
 
   private final Map<String, List<Long>> addedMs = new HashMap<>();
@@ -130,13 +133,15 @@ final class ActionCheck implements StateHandler {
       Put put = puts.get(piece.getList());
       if (put != null && put.id == piece.getRun()) {
         ChangeReader.all(piece.getChanges().toByteArray()).forEach(it -> put.file.add(it.text()));
+        piece.getAnnotatedList().forEach(it -> put.expiries.put(it.getText(), endOf(it)));
       }
     } else if (body.hasCommitListUpload()) {
       CommitListUpload commit = body.getCommitListUpload();
       if (puts.containsKey(commit.getList())
           && log.lists().head(commit.getList()).getUpload() == commit.getBase().getId()) {
         Put put = Objects.requireNonNull(puts.remove(commit.getList()));
-        afterCommand = () -> judge(put, commit);
+        afterCommand =
+            commit.hasEditedMs() ? () -> judgeRecovery(put, commit) : () -> judge(put, commit);
       }
     } else if (body.hasExpireListEntries()) {
       afterCommand = () -> noteExpired(body.getExpireListEntries());
@@ -176,6 +181,9 @@ final class ActionCheck implements StateHandler {
       Place place = new Place(edit.getList(), entry.getText());
       Put put = puts.get(edit.getList());
       boolean changes = entry.getPresent() || find(place).isPresent();
+      if (changes || !edit.hasEntry()) {
+        editedMs.put(place, edit.getAtMs());
+      }
       if (put != null && (changes || !edit.hasEntry())) {
         put.edited.add(entry.getText());
         put.unlistedMs.compute(entry.getText(), (same, old) -> changes ? null : edit.getAtMs());
@@ -186,6 +194,38 @@ final class ActionCheck implements StateHandler {
       } else if (entry.getPresent()) {
         owedUntilMs.computeIfPresent(place, (same, old) -> endOf(entry));
       }
+    }
+  }
+
+  /**
+   * An entry that no person has edited since the lost version is as the sites have it, unless an
+   * alert has asked for longer since.
+   */
+  private void judgeRecovery(Put put, CommitListUpload commit) {
+    Set<String> all = new HashSet<>(put.listed);
+    all.addAll(put.file);
+    for (String entry : all) {
+      Place place = new Place(commit.getList(), entry);
+      long foundMs = find(place).map(ActionCheck::endOf).orElse(Time.MIN_TIME);
+      long owedMs =
+          barsByPlace.getOrDefault(place, List.of()).stream()
+              .filter(bar -> bar.endMs() >= commit.getEditedMs())
+              .mapToLong(Bar::untilMs)
+              .reduce(
+                  put.file.contains(entry)
+                      ? put.expiries.getOrDefault(entry, Long.MAX_VALUE)
+                      : Time.MIN_TIME,
+                  Math::max);
+      if (editedMs.getOrDefault(place, Time.MIN_TIME) <= commit.getEditedMs()) {
+        requireUntil(place, foundMs, owedMs, commit);
+      }
+      owedUntilMs.computeIfPresent(place, (same, old) -> find(place).isEmpty() ? null : foundMs);
+    }
+  }
+
+  private void requireUntil(Place place, long foundMs, long owedMs, CommitListUpload commit) {
+    if (foundMs != owedMs && Math.max(foundMs, owedMs) > commit.getAtMs()) {
+      breaches.accept("an upload has left " + place + " until " + foundMs + ", not " + owedMs);
     }
   }
 
@@ -211,10 +251,8 @@ final class ActionCheck implements StateHandler {
       if (unlistedMs != null && put.file.contains(entry)) {
         removedMs.merge(place, unlistedMs, Math::max);
       }
-      if (!put.edited.contains(entry)
-          && foundMs != owedMs
-          && Math.max(foundMs, owedMs) > commit.getAtMs()) {
-        breaches.accept("a put has left " + place + " until " + foundMs + ", not " + owedMs);
+      if (!put.edited.contains(entry)) {
+        requireUntil(place, foundMs, owedMs, commit);
       }
       if (put.listed.contains(entry) && !put.file.contains(entry)) {
         (put.expired.contains(entry) ? perhapsRemovedMs : removedMs)
@@ -284,7 +322,12 @@ final class ActionCheck implements StateHandler {
               isCleared || alert.endMs() < perhapsRemovedMs.getOrDefault(place, Time.MIN_TIME);
           case WITHDRAWN -> isWithdrawn;
           case RESTORED -> alert.endMs() < lossMs;
-          case LIST_UNAVAILABLE -> log.awaitsSiteSinceMs().isPresent() && lossMs > Time.MIN_TIME;
+          case LIST_UNAVAILABLE ->
+              lossMs > Time.MIN_TIME
+                  && (log.awaitsSiteSinceMs().isPresent()
+                      || !log.lists()
+                          .holdersOfLostChanges(log.lists().head(action.list()))
+                          .isEmpty());
           case LIST_FULL, UNRECOGNIZED -> false;
         };
     require(isRight, alert, "has the wrong result " + result);
@@ -299,8 +342,10 @@ final class ActionCheck implements StateHandler {
           "lacks its entry");
       owedUntilMs.put(place, untilMs);
       Put put = puts.get(action.list());
+      Bar bar = new Bar(alert.key(), alert.endMs(), wantedMs);
+      barsByPlace.computeIfAbsent(place, any -> new ArrayList<>()).add(bar);
       if (put != null) {
-        put.bars.add(new Bar(alert.key(), alert.endMs(), wantedMs));
+        put.bars.add(bar);
       }
     }
   }

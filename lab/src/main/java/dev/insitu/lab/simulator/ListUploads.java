@@ -103,8 +103,7 @@ public final class ListUploads {
             .thenRun(() -> world.timeline.after(delayMs.getAsLong(), end));
   }
 
-  private static ListRun stage(
-      List<Command> commands, String list, long run, Iterator<Change> sorted) {
+  static ListRun stage(List<Command> commands, String list, long run, Iterator<Change> sorted) {
     int pieces = 0;
     long changes = 0;
     do {

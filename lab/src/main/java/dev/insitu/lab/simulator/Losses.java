@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An operator who, amid the other faults of an {@link Ordeal}, removes a site, lets a site go on
@@ -32,7 +33,12 @@ final class Losses {
   private final History history;
   private final LongSupplier clock;
 
-  /** Since the rules or lists last changed, as the checker can't merge two histories of those. */
+  private final @Nullable LostLists lostLists;
+
+  /**
+   * Since the rules last changed, as the checker can't merge two histories of those. Without {@link
+   * LostLists}, the same holds for the lists.
+   */
   private final List<Copy> alertLogCopies = new ArrayList<>();
 
   private List<Object> copiedCatalog = List.of();
@@ -44,7 +50,9 @@ final class Losses {
       Nemesis nemesis,
       Senders senders,
       History history,
-      LongSupplier clock) {
+      LongSupplier clock,
+      @Nullable LostLists lostLists) {
+    this.lostLists = lostLists;
     this.world = world;
     this.random = random;
     this.nemesis = nemesis;
@@ -68,7 +76,10 @@ final class Losses {
       planLossAt(
           sites.get(random.nextInt(sites.size() - 1)), drawMs(Math.min(spanMs, Time.AWAY_MS)));
     }
-    if (random.nextInt(3) == 0) {
+    if (lostLists != null) {
+      lostLists.start();
+    }
+    if (random.nextInt(3) == 0 || lostLists != null) {
       world.timeline.every(COPY_EVERY_MS, this::copyAlertLog);
       nemesis.plan(
           Nemesis.COORDINATORS, drawMs(spanMs), random.nextLong(500, 8_000), this::restoreAlertLog);
@@ -127,7 +138,9 @@ final class Losses {
   private void copyAlertLog() {
     if (world.alertLog.leader() instanceof CoordinatorMachine leader) {
       AlertLogStateMachine state = leader.coordinator().alertLog();
-      List<Object> catalog = List.of(state.catalog(), List.copyOf(state.lists().heads()));
+      List<Object> catalog =
+          List.of(
+              state.catalog(), lostLists == null ? List.copyOf(state.lists().heads()) : List.of());
       if (!catalog.equals(copiedCatalog)) {
         copiedCatalog = catalog;
         alertLogCopies.clear();

@@ -115,6 +115,9 @@ public final class Ordeal {
   /** Added to any of those, it gives the same run with {@link FilterChanges}. */
   public static final long WITH_FILTER_CHANGES = 10 * WITH_SMALL_ALLOWANCES;
 
+  /** Added to a mixed seed, it has the alert log restored without changes of lists and tables. */
+  public static final long WITH_LOST_LISTS = 10 * WITH_FILTER_CHANGES;
+
   /** From this seed up to twice as far, half of the faults break single links. */
   public static final long FIRST_BROKEN_LINK_SEED = 40_000_000_000L;
 
@@ -173,6 +176,7 @@ public final class Ordeal {
   private final History history;
   private final Senders senders;
   private final @Nullable MembershipChanges membershipChanges;
+  private final @Nullable LostLists lostLists;
 
   private long offsetMs;
 
@@ -286,9 +290,10 @@ public final class Ordeal {
             ? new MembershipChanges(world, forMembers, this.diary)
             : null;
     this.filterChanges =
-        namedSeed >= WITH_FILTER_CHANGES
+        namedSeed % WITH_LOST_LISTS >= WITH_FILTER_CHANGES
             ? new FilterChanges(world, new SplittableRandom(namedSeed), this.diary)
             : null;
+    this.lostLists = namedSeed >= WITH_LOST_LISTS ? new LostLists(world, this.diary) : null;
     this.history = new History(List.of());
     this.senders =
         new Senders(
@@ -382,7 +387,8 @@ public final class Ordeal {
     }
     if (isMixed) {
       new MixedKeys(world, random.split(), senders, this::nowMs, diary).plan(nemesis, spanMs);
-      new Losses(world, random.split(), nemesis, senders, history, this::nowMs).plan(spanMs);
+      new Losses(world, random.split(), nemesis, senders, history, this::nowMs, lostLists)
+          .plan(spanMs);
     }
     if (forStandby != null) {
       new StandbyFaults(world, forStandby, nemesis, diary).plan(spanMs);
@@ -439,6 +445,11 @@ public final class Ordeal {
     Usage usage = Usage.sum(world.meter.minutes());
     return new Result(
         Checker.check(history, nowMs()), fingerprint + usage.recordBytes + 31 * usage.upkeepBytes);
+  }
+
+  /** How often a lost list has come back, by itself or by an operator's put. */
+  public int recoveredLists() {
+    return lostLists == null ? 0 : lostLists.recovered();
   }
 
   private static long drawSpanMs(SplittableRandom random, boolean isLong) {

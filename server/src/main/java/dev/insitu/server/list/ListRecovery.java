@@ -1,7 +1,5 @@
 package dev.insitu.server.list;
 
-import static dev.insitu.protocol.list.ListVersions.editedMs;
-
 import com.google.protobuf.ByteString;
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.alertlog.LostList;
@@ -159,13 +157,7 @@ public final class ListRecovery implements AutoCloseable {
       appender.addAll(pieces(list, run, List.of()));
     }
     appender.drain();
-    CommitListUpload.Builder commit =
-        CommitListUpload.newBuilder()
-            .setList(list)
-            .setBase(run)
-            .setLacksReasons(true)
-            .setAtMs(Math.max(runtime.nowMs(), lost.version().getChangedMs() + 1))
-            .setEditedMs(editedMs(lost.version()));
+    CommitListUpload.Builder commit = lost.commit(run, runtime.nowMs());
     appender.add(
         List.of(ListCommands.commit(isOneChange ? commit.setAskedMs(runtime.nowMs()) : commit)));
     appender.askAfterwards(() -> true);

@@ -19,4 +19,13 @@ class ActingOrdealTest {
     assertThat(ordeal.run().verdict().violations()).isEmpty();
     assertThat(ordeal.actions()).containsKeys(Result.ADDED, Result.EXTENDED, Result.RESTORED);
   }
+
+  @Test
+  void barsThatARestoredLogHasLostComeBackUnderLaterOnes() {
+    long seed = Ordeal.WITH_LOST_LISTS + Ordeal.WITH_ACTIONS + Ordeal.FIRST_MIXED_SEED + 7_900_003;
+    Ordeal ordeal = new Ordeal(seed, false, null);
+
+    assertThat(ordeal.run().verdict().violations()).isEmpty();
+    assertThat(ordeal.recoveredLists()).isPositive();
+  }
 }
