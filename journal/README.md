@@ -342,6 +342,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A backup with a large table could not be restored at all](table-too-large-to-restore.md)
 - [A restored alert lost the values that its rule had looked up](restored-alert-lost-its-lookups.md)
 - [A list was dated minutes ahead](list-dated-ahead.md)
+- [A retried upload lost changes that came before an expiry](retried-upload-and-an-expiry.md)
 - [A deleted rule went on barring phones](deleted-rule-went-on-barring.md)
 - [Four slips with lists and tables went unnoticed](slips-in-lists-and-tables.md)
 - [A site that was removed long ago silenced rules with `SETTLE`](forgotten-removal.md)

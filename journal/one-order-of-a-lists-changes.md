@@ -53,6 +53,22 @@ An alert reads one piece for each upload since its window's end that has removed
 
 It has to allow two answers where an entry expires during the upload that removes it, since both orders are right.
 
+## In the ordeal
+
+Its desk now puts the list slowly while alerts act, and `ActionCheck` holds the result against the file and those alerts.
+Seeds with `WITH_LOST_LISTS` also restore the log without changes of lists. `LostLists` then logs what a recovery does, and stands for the operator where only one site has the changes. `ActionCheck` demands the sites' entries, lengthened by later alerts.
+Of 21 such seeds, six lost a list, and none had a wrong list or action. Of the 11 whose times we looked at, four had late alerts, which we did not trace. A copy is still never older than the last change of a rule, which is why so few lose anything.
+
 ## Cost
 
 An action writes its claim into a row that it wrote anyway, and a `present` writes two more. An upload of a list reads the old one once more, and logs what it removes.
+
+These are three runs at each level in turn, with 20,000 keys, a store in memory and a crowded machine. We ran no rig.
+
+| | level 15 | level 16 |
+| --- | --- | --- |
+| an alert that adds its key, in µs | 15 to 78 | 16 to 39 |
+| one that says `present`, in µs | 15 to 22 | 19 to 24 |
+| the commit of an upload during which all those came, in ms | 41 to 123 | 138 to 403 |
+
+So a commit takes three to six times as long for each entry that was changed meanwhile, and alerts wait for it. One with no such change costs as before.

@@ -49,5 +49,5 @@ Three more excuses of the checker are gone. An alert that reached the log later 
 
 ## What is left
 
-- A restore in the ordeal loses no change of a rule or list, since the checker can't merge two histories of those.
+- A restore in the ordeal loses no change of a rule, since the checker can't merge two histories of those. It can [lose those of lists](one-order-of-a-lists-changes.md#in-the-ordeal).
 - In one mixed run, `CommittedRules` gave a version the number 17 and the cluster gave it 2, so its alert was called false. That class replays the log one command at a time, which may be why. It is not traced.

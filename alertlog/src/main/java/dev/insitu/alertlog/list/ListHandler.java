@@ -14,6 +14,7 @@ import dev.insitu.alertlog.store.StateMap;
 import dev.insitu.alertlog.store.StateMaps;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.EditList;
 import dev.insitu.protocol.proto.ExpireListEntries;
@@ -157,6 +158,15 @@ public final class ListHandler implements StateHandler {
             head -> LongStream.of(head.getVersion().getChangedMs(), head.getUnversionedMs()))
         .filter(changedMs -> changedMs <= nowMs + Time.CLOCKS_DIFFER_MS)
         .reduce(nowMs, Math::max);
+  }
+
+  /**
+   * The floor of an upload whose client saw the list at this instant. From level 16 even a later
+   * expiry lies after it, since the changes that make no version are placed by the one they found.
+   */
+  public ListVersion floorAt(ListHead head, long atMs) {
+    return rows(head.getName())
+        .versionAt(head, atMs, keepsOrder() ? ListVersion::getChangedMs : ListVersions::editedMs);
   }
 
   public ListRows rows(String list) {

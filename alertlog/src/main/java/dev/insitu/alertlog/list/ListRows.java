@@ -1,7 +1,6 @@
 package dev.insitu.alertlog.list;
 
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
-import static dev.insitu.protocol.list.ListVersions.editedMs;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.protobuf.ByteString;
@@ -14,6 +13,7 @@ import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ChangeWriter;
 import dev.insitu.protocol.list.Changes;
 import dev.insitu.protocol.list.ListCommands;
+import dev.insitu.protocol.list.ListVersions;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;
 import dev.insitu.protocol.proto.ListRun;
@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of one list in the store. Any thread may read them. */
@@ -201,9 +202,13 @@ public final class ListRows {
    * last upload.
    */
   public ListVersion versionAt(ListHead head, long atMs) {
+    return versionAt(head, atMs, ListVersions::editedMs);
+  }
+
+  ListVersion versionAt(ListHead head, long atMs, ToLongFunction<ListVersion> date) {
     ListVersion lowest = head.getBase().getFloor();
     ListVersion version = head.getVersion();
-    while (editedMs(version) > atMs && version.getNumber() > lowest.getNumber()) {
+    while (date.applyAsLong(version) > atMs && version.getNumber() > lowest.getNumber()) {
       version = version(version.getNumber() - 1).orElse(lowest);
     }
     return version;

@@ -1,6 +1,5 @@
 package dev.insitu.alertlog.list;
 
-import dev.insitu.protocol.proto.EntryPast;
 import static dev.insitu.alertlog.store.KeyValueStore.Table.STATE;
 import static dev.insitu.protocol.list.ListVersions.editedMs;
 
@@ -13,6 +12,7 @@ import dev.insitu.protocol.list.ChangeReader;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.proto.BeginListUpload;
 import dev.insitu.protocol.proto.CommitListUpload;
+import dev.insitu.protocol.proto.EntryPast;
 import dev.insitu.protocol.proto.FirstFilling;
 import dev.insitu.protocol.proto.ListEntry;
 import dev.insitu.protocol.proto.ListHead;

@@ -27,7 +27,7 @@ public final class TestUpload {
   private final long id;
   private final Collection<ListEntry> file;
   private final CommitListUpload.Builder commit;
-  private ListVersion floor;
+  private long seenMs;
 
   /** The client asks for it now. */
   public TestUpload(TestLog log, String list, long id, Collection<ListEntry> file, long nowMs) {
@@ -35,7 +35,7 @@ public final class TestUpload {
     this.list = list;
     this.id = id;
     this.file = file;
-    floor = rows().head().getVersion();
+    seenMs = rows().head().getVersion().getChangedMs();
     commit = CommitListUpload.newBuilder().setList(list);
     if (keepsOrder()) {
       commit.setAskedMs(nowMs);
@@ -48,12 +48,14 @@ public final class TestUpload {
 
   /** Makes it a restore of a list that was last changed then. */
   public TestUpload bringingBack(long editedMs) {
-    floor = rows().versionAt(rows().head(), editedMs);
+    seenMs = editedMs;
     commit.setEditedMs(editedMs).setFills(keepsOrder());
     return this;
   }
 
+  /** It finds its floor as a second try does, which has not seen the list on its arrival. */
   public TestUpload begin() {
+    ListVersion floor = log.state.lists().floorAt(rows().head(), seenMs);
     log.apply(
         ListCommands.begin(
             BeginListUpload.newBuilder().setList(list).setUpload(id).setFloor(floor)));

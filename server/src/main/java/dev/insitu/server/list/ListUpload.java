@@ -96,9 +96,9 @@ final class ListUpload {
         request.firstTryMs().isPresent() && state.catalog().level().allows(FeatureLevel.V15);
     floor =
         seenMs.isPresent()
-            ? rows.versionAt(latest, seenMs.getAsLong())
+            ? state.lists().floorAt(latest, seenMs.getAsLong())
             : versionWhenAsked(
-                rows,
+                state.lists(),
                 latest,
                 stamp,
                 isExact ? request.firstTryMs() : OptionalLong.empty(),
@@ -114,13 +114,18 @@ final class ListUpload {
    * @param askedMs an {@linkplain ListHandler#askingMs instant} that needs no allowance for clocks
    */
   static ListVersion versionWhenAsked(
-      ListRows rows, ListHead head, RequestStamp stamp, OptionalLong askedMs, LongSupplier nowMs) {
+      ListHandler lists,
+      ListHead head,
+      RequestStamp stamp,
+      OptionalLong askedMs,
+      LongSupplier nowMs) {
     if (head.getVersion().getChangedMs() > nowMs.getAsLong() + Time.CLOCKS_DIFFER_MS) {
       // Cluster time was set back, so the versions' dates say nothing.
       return head.getVersion();
     } else if (askedMs.isPresent()) {
-      return rows.versionAt(head, askedMs.getAsLong());
+      return lists.floorAt(head, askedMs.getAsLong());
     }
+    ListRows rows = lists.rows(head.getName());
     ListVersion version = rows.versionAt(head, stamp.getEarliestMs() + Time.CLOCKS_DIFFER_MS);
     if (!version.equals(rows.versionAt(head, stamp.getLatestMs() + Time.CLOCKS_DIFFER_MS))) {
       throw Problem.unavailable(

@@ -81,7 +81,7 @@ class ListUploadTest {
     RequestStamp stamp =
         RequestStamp.newBuilder().setEarliestMs(ASKED_MS).setLatestMs(ASKED_MS).build();
     return ListUpload.versionWhenAsked(
-            rows, rows.head(), stamp, OptionalLong.of(askedMs), () -> ASKED_MS + 5_000)
+            log.lists(), rows.head(), stamp, OptionalLong.of(askedMs), () -> ASKED_MS + 5_000)
         .getChangedMs();
   }
 
