@@ -3,12 +3,15 @@ package dev.insitu.lab.promises.durability;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
+import dev.insitu.lab.simulator.Machine;
+import dev.insitu.testing.KnownBug;
 import java.util.Collections;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.junitpioneer.jupiter.cartesian.CartesianTest;
 
 /** Claims for late events reach back twice as far as the events, and s2 is cut off meanwhile. */
@@ -70,6 +73,38 @@ class NeedlessGapTest {
 
     assertThat(plain.alerts()).hasSize(isAnotherAway ? 0 : 2);
     assertThat(plain.gaps()).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the next checkpoints tell the log that the first backlog was decided.",
+      withExceptions = KnownBug.class)
+  void norDoTheyIfTheOwnerFailsBetweenThem() {
+    Stage plain = new Stage(Stage.RULES);
+    plain.pass(2 * MINUTE_MS);
+    plain.cut("s0");
+    plain.call("s0", 2, 1);
+    plain.pass(MINUTE_MS);
+    standStill(plain, 35 * MINUTE_MS);
+    plain.heal("s0");
+    plain.pass(3_000);
+    assertThat(plain.alerts()).hasSize(1);
+
+    plain.cut("s0");
+    plain.restartCoordinators();
+    plain.pass(MINUTE_MS);
+    standStill(plain, 35 * MINUTE_MS);
+    plain.heal("s0");
+    plain.pass(15_000);
+
+    KnownBug.breaks(() -> assertThat(plain.gaps()).isEmpty());
+  }
+
+  private static void standStill(Stage stage, long spanMs) {
+    stage.world.machines().forEach(Machine::pause);
+    stage.pass(spanMs);
+    stage.world.machines().forEach(Machine::resume);
+    stage.pass(5_000);
   }
 
   /** The first site's backlog has a window that only the second could decide. */
