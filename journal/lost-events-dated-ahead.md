@@ -22,3 +22,6 @@ It now takes the site's `gap` for the further minute, but only if that site had 
 
 ## What is left
 A site's very first such event can be lost before its notice gets out, as during a cut. `SettleWithLostEventsTest` has that as an expected failure, and the checker still reports it.
+
+We looked again at judging no window in that minute. A site that is cut off and then loses its disks looks just like one that only loses them, so the minute would have to follow every accepted loss.
+After each, a true match that begins within a minute would get only the gap, for the sake of a sender whose very first fast event falls into the lost stretch. We left it as it is.
