@@ -1,11 +1,10 @@
 package dev.insitu.coordinator.feed;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import java.util.function.Supplier;
 import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.catalog.Lane;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Message.Fed;
 import dev.insitu.protocol.message.Message.Reports;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,7 @@ final class FedReader {
   private long movedMs;
 
   FedReader(SentLog log, RecentBlocks blocks, int beatMs, Supplier<FeatureLevel> level) {
- this.level = level;
+    this.level = level;
     this.log = log;
     this.blocks = blocks;
     this.beatMs = beatMs;

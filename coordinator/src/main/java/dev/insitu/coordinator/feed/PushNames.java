@@ -1,11 +1,10 @@
 package dev.insitu.coordinator.feed;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import java.util.function.Supplier;
 import dev.insitu.alertlog.sent.Keying;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.LoggedPush;
 import dev.insitu.protocol.message.LoggedPush.Form;
 import dev.insitu.protocol.message.Message.Reports;
@@ -25,6 +24,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -106,8 +106,13 @@ final class PushNames {
 
   /** For the blocks after one position, and up to another. */
   PushNames(
-      RecentBlocks blocks, long after, long until, int beatMs, IntFunction<@Nullable Lane> lanes, Supplier<FeatureLevel> level) {
- this.level = level;
+      RecentBlocks blocks,
+      long after,
+      long until,
+      int beatMs,
+      IntFunction<@Nullable Lane> lanes,
+      Supplier<FeatureLevel> level) {
+    this.level = level;
     this.blocks = blocks;
     this.after = after;
     this.until = until;
@@ -272,8 +277,8 @@ final class PushNames {
 
   /**
    * Only pushes count, since all else is told in full. Whether one is an exhibit is told against
-   * the width of its row, and for a moment after a stream has gained a column the two ends differ on
-   * that. Ends that differ on the level just fail the check.
+   * the width of its row, and for a moment after a stream has gained a column the two ends differ
+   * on that. Ends that differ on the level just fail the check.
    */
   int checksumOf(Statement statement) {
     if (!(statement instanceof Push push)) {

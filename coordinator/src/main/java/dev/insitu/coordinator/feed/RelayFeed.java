@@ -1,7 +1,5 @@
 package dev.insitu.coordinator.feed;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
-import java.util.function.Supplier;
 import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.state.SiteId;
@@ -9,6 +7,7 @@ import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.work.PieceLimits;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
@@ -26,6 +25,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 

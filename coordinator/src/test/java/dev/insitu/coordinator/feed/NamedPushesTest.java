@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.feed;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import static dev.insitu.coordinator.feed.RelayFeedTest.TOPOLOGY;
 import static dev.insitu.coordinator.feed.RelayFeedTest.viewOf;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +12,7 @@ import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneSpec;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.codec.link.LinkDecoder;
@@ -300,7 +300,8 @@ class NamedPushesTest implements Network {
         SITES,
         BEAT_MS,
         this,
-        log.sent(), () -> FeatureLevel.NEWEST,
+        log.sent(),
+        () -> FeatureLevel.NEWEST,
         1 << 20,
         statements -> 100L * statements.size(),
         LANES::get,

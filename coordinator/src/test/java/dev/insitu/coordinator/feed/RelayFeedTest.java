@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.feed;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -9,6 +8,7 @@ import dev.insitu.coordinator.liveness.Assignment;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
@@ -171,7 +171,8 @@ class RelayFeedTest implements Network {
         SITES,
         BEAT_MS,
         this,
-        new AlertLogStateMachine(TOPOLOGY, new InMemoryStore()).sent(), () -> FeatureLevel.NEWEST,
+        new AlertLogStateMachine(TOPOLOGY, new InMemoryStore()).sent(),
+        () -> FeatureLevel.NEWEST,
         MOST_BYTES,
         statements -> 100L * statements.size(),
         id -> null,

@@ -42,7 +42,17 @@ class WidenedJoinTest {
     Event row = lane.stream().rowOf("calls", new Event(100, SITE.name(), call));
     Projection columns = Projection.of(row.values());
     Push push =
-        new Push(0, "+1", 100, 1, 7, true, columns.apply(row.values()), columns, null, Statement.ALL_RULES);
+        new Push(
+            0,
+            "+1",
+            100,
+            1,
+            7,
+            true,
+            columns.apply(row.values()),
+            columns,
+            null,
+            Statement.ALL_RULES);
     Block block = Block.growing(0, false);
     block.events().add(new Keying(lane.stream(), lane.key()).sent(row, columns).withSeq(7));
     log.sent().setFollower(blocks);

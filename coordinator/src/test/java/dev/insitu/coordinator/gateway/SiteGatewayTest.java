@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.gateway;
 
-import dev.insitu.protocol.cluster.FeatureLevel;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -13,6 +12,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Slots;
 import dev.insitu.protocol.cluster.Timeouts;
@@ -193,7 +193,8 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
             new SiteIds(TOPOLOGY),
             TOPOLOGY.beatMs(),
             this,
-            log.sent(), () -> FeatureLevel.NEWEST,
+            log.sent(),
+            () -> FeatureLevel.NEWEST,
             0,
             some -> 0,
             id -> null,

@@ -2,8 +2,10 @@ package dev.insitu.site.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A busy site sees forty new light keys a second, and hears every two minutes of the pulls. */
 class FilterStrategyTest {
@@ -17,6 +19,22 @@ class FilterStrategyTest {
     for (int tally = 0; tally < 10; tally++) {
       passUntilTallyOf(1_000);
     }
+  }
+
+  @Test
+  @ExpectedToFail(value = "only a timer ends pushing", withExceptions = KnownBug.class)
+  void pushingEndsSoonAfterTheStormThatBeganIt() {
+    FilterStrategy stormy = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+    long timeMs = 0;
+    for (; timeMs < 20_000; timeMs += 500) {
+      stormy.record(100, 1_000, 100, 0, 1_000, timeMs);
+    }
+    assertThat(stormy.mode()).isEqualTo(FilterStrategy.Mode.PUSHING);
+    for (; timeMs < 7 * 60_000; timeMs += 500) {
+      stormy.record(100, 0, stormy.mode() == FilterStrategy.Mode.PUSHING ? 100 : 0, 0, 0, timeMs);
+    }
+
+    KnownBug.breaks(() -> assertThat(stormy.mode()).isNotEqualTo(FilterStrategy.Mode.PUSHING));
   }
 
   @Test
