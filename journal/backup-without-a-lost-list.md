@@ -8,4 +8,6 @@ A tester (a model) found it on real processes.
 
 **Fix.** It is refused whenever a site holds lost changes, or no site has told of a lost list yet. So there is no backup until someone puts that list, and the refusal says so.
 
-**Test.** `LostListTest.aLostChangeThatOnlyOneSiteHolds…`.
+A second tester then restored the coordinators from a copy while no site could be reached, and got a backup of the copy's older list. So after any loss it is also refused until a site has answered.
+
+**Test.** `LostListTest.aLostChangeThatOnlyOneSiteHolds…` and `…aRestoredCopyIsNoWholeBackup…`.

@@ -6,6 +6,6 @@ A tester (a model) found it on real processes.
 
 **Cause.** The restore wrote each row as JSON with all its columns' names, which passed the 1 GiB of an upload. That refusal ended the command.
 
-**Fix.** It compresses the rows. Rows that take over 1 GiB even compressed are still refused.
+**Fix.** It compresses the rows. A list that is refused all the same is reported, makes the exit code 3, and stops nothing else. Rows that take over 1 GiB even compressed are still refused.
 
 **Test.** `ListRestoreTest`.

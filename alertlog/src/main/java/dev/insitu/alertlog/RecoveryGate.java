@@ -18,6 +18,11 @@ public final class RecoveryGate {
     return sinceMs.isPresent() && Math.abs(nowMs - sinceMs.getAsLong()) < PATIENCE_MS;
   }
 
+  /** Whether the log has found a loss, and no site has told it since what it lacks. */
+  public static boolean awaitsWordOfLoss(AlertLogStateMachine state) {
+    return state.lossFoundMs().isPresent() && state.awaitsSiteSinceMs().isPresent();
+  }
+
   /** A reboot counts as a loss until the witnesses have been heard. */
   static Actions.Losses forActions(AlertLogStateMachine state) {
     return new Actions.Losses() {

@@ -36,6 +36,7 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.zip.Deflater;
 import java.util.zip.GZIPOutputStream;
 import org.jspecify.annotations.Nullable;
@@ -47,8 +48,18 @@ import org.jspecify.annotations.Nullable;
  */
 record ListRestore(
     RestoreSteps steps, Optional<TableSchema> table, Path entries, Path annotations) {
-  /** Reads on to the list's last piece, and says in a word what has become of it. */
-  static String run(RestoreSteps steps, SavedList first, BackupReader reader, boolean overwrite)
+  static final String REFUSED = "refused";
+
+  /**
+   * Reads on to the list's last piece, and says in a word what has become of it. A refusal must not
+   * keep the rest of the backup out, so it only gives a warning.
+   */
+  static String run(
+      RestoreSteps steps,
+      SavedList first,
+      BackupReader reader,
+      boolean overwrite,
+      Consumer<String> warnings)
       throws IOException, InterruptedException {
     Path folder = Files.createTempDirectory("insitu-list");
     try {
@@ -64,7 +75,13 @@ record ListRestore(
               .clusterTime()
               .map(Long::parseLong)
               .orElseThrow(() -> new IOException("no coordinator knows the time yet"));
-      return restore.put(restore.unpack(first, reader, nowMs), overwrite, nowMs);
+      ListComparison list = restore.unpack(first, reader, nowMs);
+      try {
+        return restore.put(list, overwrite, nowMs);
+      } catch (Nodes.Refused refused) {
+        warnings.accept("warning: " + list.getName() + " is refused: " + refused.getMessage());
+        return REFUSED;
+      }
     } finally {
       Folders.delete(folder);
     }

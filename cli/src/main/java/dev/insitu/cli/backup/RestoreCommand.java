@@ -34,7 +34,7 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "restore",
     description =
-        "Brings back whatever a backup has and a running cluster lacks. It is safe to repeat. Exits with 3 if a rule is refused.")
+        "Brings back whatever a backup has and a running cluster lacks. It is safe to repeat. Exits with 3 if a rule or a list is refused.")
 public final class RestoreCommand implements Callable<Integer> {
   @Mixin Target target;
   @Mixin Output output;
@@ -75,7 +75,8 @@ public final class RestoreCommand implements Callable<Integer> {
       ObjectNode lists = report.putObject("lists");
       for (; piece.hasList(); piece = reader.next()) {
         lists.put(
-            piece.getList().getName(), ListRestore.run(steps, piece.getList(), reader, overwrite));
+            piece.getList().getName(),
+            ListRestore.run(steps, piece.getList(), reader, overwrite, output::note));
       }
       // Detection comes back before the history does.
       tell(steps, rules.put(steps.head().getTakenMs()));
@@ -91,7 +92,9 @@ public final class RestoreCommand implements Callable<Integer> {
     allLive &= rules.await();
     noteLostConnectors(coordinators, steps.head());
     output.result(report, () -> print(report));
-    return allLive ? 0 : Failures.FOUND_WANTING;
+    boolean allListed =
+        report.get("lists").valueStream().noneMatch(it -> it.asText().equals(ListRestore.REFUSED));
+    return allLive && allListed ? 0 : Failures.FOUND_WANTING;
   }
 
   private void noteLostConnectors(Nodes coordinators, BackupHead head)

@@ -36,11 +36,33 @@ class ListRestoreTest {
           .collect(Collectors.joining(", ", "CREATE TABLE wide (id TEXT PRIMARY KEY, ", ")"));
 
   @TempDir Path folder;
+  private final List<String> warnings = new ArrayList<>();
 
   /** As JSON, each row takes 1,100 bytes, so a million would not fit into an upload. */
   @Test
   void aWideTableIsSentInNoMoreBytesThanItsCsvTakes() throws Exception {
     Path body = folder.resolve("body");
+
+    assertThat(restore(body, 200)).isEqualTo("restored");
+
+    assertThat(Files.size(body)).isLessThan(ROWS * 86L);
+    List<String> keys = new ArrayList<>();
+    TableFile.read(
+        Lines.open(body),
+        Script.parseTable(TABLE),
+        FileForm.OF_TABLE,
+        note -> {},
+        (row, values, line) -> keys.add(row.text()));
+    assertThat(keys).hasSize(ROWS);
+  }
+
+  @Test
+  void aRefusalIsReportedAndEndsNothing() throws Exception {
+    assertThat(restore(folder.resolve("body"), 413)).isEqualTo("refused");
+    assertThat(warnings).containsExactly("warning: wide is refused: too large");
+  }
+
+  private String restore(Path body, int putStatus) throws Exception {
     HttpServer coordinator =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     coordinator.createContext(
@@ -50,8 +72,10 @@ class ListRestoreTest {
           if (call.getRequestMethod().equals("PUT")) {
             Files.write(body, sent);
           }
-          byte[] answer = "{\"now\": 9000, \"standing\": \"older\"}".getBytes(UTF_8);
-          call.sendResponseHeaders(200, answer.length);
+          byte[] answer =
+              "{\"now\": 9000, \"detail\": \"too large\", \"standing\": \"older\"}".getBytes(UTF_8);
+          call.sendResponseHeaders(
+              call.getRequestMethod().equals("PUT") ? putStatus : 200, answer.length);
           call.getResponseBody().write(answer);
           call.close();
         });
@@ -70,19 +94,9 @@ class ListRestoreTest {
     try (BackupReader reader = new BackupReader(backup)) {
       RestoreSteps steps =
           new RestoreSteps(new Nodes(List.of(url), "token", null), head, new SplitCases());
-      assertThat(ListRestore.run(steps, saved, reader, false)).isEqualTo("restored");
+      return ListRestore.run(steps, saved, reader, false, warnings::add);
     } finally {
       coordinator.stop(0);
     }
-
-    assertThat(Files.size(body)).isLessThan(ROWS * 86L);
-    List<String> keys = new ArrayList<>();
-    TableFile.read(
-        Lines.open(body),
-        Script.parseTable(TABLE),
-        FileForm.OF_TABLE,
-        note -> {},
-        (row, values, line) -> keys.add(row.text()));
-    assertThat(keys).hasSize(ROWS);
   }
 }

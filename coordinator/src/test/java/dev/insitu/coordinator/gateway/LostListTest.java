@@ -86,6 +86,16 @@ class LostListTest {
   }
 
   @Test
+  void aRestoredCopyIsNoWholeBackupUntilASiteHasAnswered() {
+    assertThat(RecoveryGate.awaitsWordOfLoss(log)).isFalse();
+    apply(new Command.Restored(log.appliedIndex(), 30_000));
+    assertThat(RecoveryGate.awaitsWordOfLoss(log)).isTrue();
+
+    apply(CommandBody.newBuilder().setSiteAnswered(SiteAnswered.newBuilder().setSinceMs(30_000)));
+    assertThat(RecoveryGate.awaitsWordOfLoss(log)).isFalse();
+  }
+
+  @Test
   void oneSiteIsBelievedOnlyAfterALossAndIfNoOtherHoldsTheList() {
     edit(entry("a"), 2_000);
     hold("s0", LOST);

@@ -1,6 +1,7 @@
 package dev.insitu.server.backup;
 
 import dev.insitu.alertlog.LostList;
+import dev.insitu.alertlog.RecoveryGate;
 import dev.insitu.api.backup.BackupWriter;
 import dev.insitu.api.http.FeatureGate;
 import dev.insitu.api.http.HttpLimits;
@@ -77,6 +78,10 @@ public final class BackupService implements BackupsApi {
 
   /** A backup with a part of a list would take the place of one that has all of it. */
   private void requireWholeLists() {
+    if (RecoveryGate.awaitsWordOfLoss(log.state())) {
+      throw Problem.unavailable(
+          "the coordinators' log was restored, and no site has told it yet which rules and lists it lacks");
+    }
     Optional<String> lost = LostList.anyIn(log.state());
     if (lost.isPresent()) {
       throw Problem.unavailable(
