@@ -28,6 +28,7 @@ A coordinator that differs twice in a row answers 503, and starts anew: a voter 
 ## What went wrong
 
 The first version went on serving for the second between the verdict and the restart, since a read looked only at the Raft log's health. `DivergenceTest` showed that.
+And a restart in the middle of the rebuild would have loaded the wrong snapshot again, which a tester (a model) saw in the code. A voter now keeps its rejection until it has another snapshot (`RottenSnapshotTest`).
 
 ## Cost
 

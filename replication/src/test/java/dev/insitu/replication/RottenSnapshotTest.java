@@ -78,6 +78,23 @@ class RottenSnapshotTest {
     assertThat(filesOf("m2").damaged()).doesNotExist();
   }
 
+  @Test
+  void oneThatTheReplicaHasRejectedIsNotLoadedAfterARestartInMidRepair() throws Exception {
+    group.stop("m0");
+    group.stop("m1");
+    group.log("m2").rejectSnapshot();
+    group.stop("m2");
+    group.start("m2");
+    await("the mender", () -> Files.exists(filesOf("m2").mending()));
+    group.stop("m2");
+    group.start("m2");
+    assertThat(group.log("m2").failure().orElse("")).contains("waits");
+
+    group.start("m0");
+    group.start("m1");
+    assertAllAreSound();
+  }
+
   private void assertAllAreSound() throws Exception {
     group.assertAllHold(List.of("padded7"));
     for (String name : group.names) {

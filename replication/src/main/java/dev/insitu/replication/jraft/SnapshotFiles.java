@@ -59,12 +59,11 @@ public final class SnapshotFiles {
     return checkLatestIn(folder.snapshots(), defers ? SMALL_BYTES : Long.MAX_VALUE);
   }
 
-  /** Makes {@link #checkLatest} fail until a {@link SnapshotMender} has set to work. */
+  /** Makes {@link #checkLatest} fail until a {@link SnapshotMender} has cleared that. */
   public static void reject(LogFolder folder) throws IOException {
     Files.writeString(folder.current().resolve(REJECTED), "");
   }
 
-  /** If no peer has a better snapshot, a restart thus gives this one another try. */
   static void clearRejection(LogFolder folder) throws IOException {
     Files.deleteIfExists(folder.current().resolve(REJECTED));
   }

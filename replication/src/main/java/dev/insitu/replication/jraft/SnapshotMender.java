@@ -55,7 +55,10 @@ public final class SnapshotMender {
    */
   public void mend(LinkCounters counters, boolean keepsDamaged)
       throws IOException, InterruptedException {
-    SnapshotFiles.clearRejection(folder);
+    if (keepsDamaged) {
+      // It may be the only copy, so a restart gives it another try if no peer has a better one.
+      SnapshotFiles.clearRejection(folder);
+    }
     Path fetched = folder.mending();
     Folders.delete(fetched);
     Files.createDirectories(fetched);
@@ -69,6 +72,7 @@ public final class SnapshotMender {
       Files.move(folder.snapshots(), keepsDamaged ? folder.placeForDamagedSnapshots() : damaged);
       Files.move(fetched, folder.snapshots());
       LogFolder.sync(folder.current());
+      SnapshotFiles.clearRejection(folder);
       Folders.delete(damaged);
       fetch.discard();
     }

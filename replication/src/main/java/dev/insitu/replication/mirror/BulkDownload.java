@@ -9,7 +9,9 @@ import dev.insitu.transport.LinkCounters;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -70,6 +72,7 @@ public final class BulkDownload implements AutoCloseable {
       String voter, long leastIndex, CompletableFuture<Optional<SnapshotFetch.Whole>> result)
       throws IOException, InterruptedException {
     String source = fetch.lastSource().filter(settings.others()::contains).orElse(voter);
+    Set<String> logged = new HashSet<>();
     for (Thread.sleep(PAUSE_MS); !result.isDone(); Thread.sleep(PAUSE_MS)) {
       BulkLines line = new BulkLines(settings, source, 0, counters, 1);
       try (line) {
@@ -79,7 +82,10 @@ public final class BulkDownload implements AutoCloseable {
                     sourceOf(source, line), leastIndex, Optional.empty(), () -> !result.isDone())));
         return;
       } catch (IOException failure) {
-        LOG.debug("{} has given no snapshot: {}", source, failure.getMessage());
+        String reason = String.valueOf(failure.getMessage());
+        if (!result.isDone() && logged.add(reason)) {
+          LOG.info("{} gives no snapshot just now: {}", source, reason);
+        }
       }
       if (!fetch.isWorthWaitingFor(source)) {
         if (!line.wereTaken() && source.equals(voter)) {
