@@ -26,4 +26,12 @@ It had known neither outcome of a missed raise:
 - A rule may have a gap at one site, if a raise can have reached that site over an hour late. The gap must lie between the raise and an hour before the site can have heard of it, give or take the rule's window.
 - A site may refuse a row as too old if the lateness that it knew before had let that row expire.
 
-On the code of 0.8.0, seed 5000000000027 gives false alerts.
+## What they found
+On the code of 0.8.0, seed 5000000000027 gives false alerts. On three builds since the fix, 85 seeds gave no false alert, no miss without a gap and no repeat that was saved. Thirteen had late alerts, which we did not trace.
+
+| seed | what showed |
+| --- | --- |
+| 5000000000005, 037, 109 | Alerts named a healthy site. The fix itself had caused that, and they pass now. |
+| 5000000000151 | Open. After a lowering and then a missed raise, the rules' gaps begin about an hour before the first change. A coordinator does not know when the site said what it lacks, and takes the earliest instant. |
+| 5000000000112 | The checker refuses a gap that was due. It begins at the instant 0, which stands for the beginning of time and so is not dated back. Only a simulation comes near that instant. |
+| 5000000000131 | The checker's reference needs over 2.5 GB of heap, so it has no verdict. |

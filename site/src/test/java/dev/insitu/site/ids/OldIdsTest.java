@@ -6,12 +6,14 @@ import dev.insitu.ingest.Rejections;
 import dev.insitu.rules.Lateness;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
+import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a site knows of a late stream's rows once its log has dropped them. */
 class OldIdsTest {
@@ -115,6 +117,22 @@ class OldIdsTest {
     outliveTheLog();
 
     assertThat(saved(site.batch("id,n\na,1\n", 1L, 0, false))).isEqualTo(first);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The site has forgotten the key, and no time shows how old the batch is.",
+      withExceptions = KnownBug.class)
+  void soDoesAnEarlierOneWhoseBatchHasNoTimes() {
+    site = new SiteOfThree(PLAIN, IdLimits.USUAL);
+    long raisedMs = site.nowMs;
+    Receipt first = saved(site.batch("id,n\na,1\n", 1L, 0, false));
+    site.pass(3 * HOUR_MS);
+
+    raise(raisedMs);
+
+    Receipt second = site.save(1, site.batch("id,n\na,1\n", 1L, 0, false));
+    KnownBug.breaks(() -> assertThat(second).isEqualTo(first));
   }
 
   @Test
