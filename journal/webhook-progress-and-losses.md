@@ -21,3 +21,8 @@ A repeat that the receiver always refuses stays set aside, and counts as lag.
 ## Test
 
 `WebhookTest`.
+
+## Later, with keys side by side
+
+Answers come in waves. A note left after a wave's first, and the next only after the following wave, so a failover repeated up to two waves: 29 records of a receiver that takes a second for each.
+Notes now also leave while a record awaits its answer. Those that are on their way at a failover still come again. `SideBySideTest.whatWasAcceptedIsNotedWhileTheNextRecordAwaitsItsAnswer` shows it.

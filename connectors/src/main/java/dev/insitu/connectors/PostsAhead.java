@@ -15,6 +15,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
@@ -42,6 +43,11 @@ final class PostsAhead implements AutoCloseable {
   /** See {@link WebhookClient#post}. Any thread may call it. */
   interface Sender {
     int post(AlertPage.Item item, Runnable onDoubt) throws IOException;
+  }
+
+  /** What the webhook's thread keeps doing while it waits for an answer. */
+  interface Chore {
+    void run() throws ExecutionException, InterruptedException;
   }
 
   /**
@@ -90,6 +96,7 @@ final class PostsAhead implements AutoCloseable {
   private final CoordinatorApi coordinator;
   private final WebhookSettings settings;
   private final Sender sender;
+  private final Chore meanwhile;
   private final ExecutorService threads =
       Executors.newCachedThreadPool(new DefaultThreadFactory("webhook", true));
   private final Semaphore news = new Semaphore(0);
@@ -101,10 +108,11 @@ final class PostsAhead implements AutoCloseable {
   private @Nullable CompletableFuture<AlertPage> reading;
   private int atOnce = FIRST_AT_ONCE;
 
-  PostsAhead(CoordinatorApi coordinator, WebhookSettings settings, Sender sender) {
+  PostsAhead(CoordinatorApi coordinator, WebhookSettings settings, Sender sender, Chore meanwhile) {
     this.coordinator = coordinator;
     this.settings = settings;
     this.sender = sender;
+    this.meanwhile = meanwhile;
   }
 
   /**
@@ -114,7 +122,7 @@ final class PostsAhead implements AutoCloseable {
    * @param isPatient whether a refused record waits before it is posted again out of its turn
    */
   Outcome post(AlertPage.Item item, int room, boolean isPatient)
-      throws IOException, InterruptedException {
+      throws IOException, ExecutionException, InterruptedException {
     if (!window.containsKey(item.offset())) {
       window.clear();
       window.put(item.offset(), new Post(item));
@@ -133,6 +141,7 @@ final class PostsAhead implements AutoCloseable {
     while (own.underWay != null) {
       read(room);
       startOthers(room, isPatient);
+      meanwhile.run();
       var unused = news.tryAcquire(Connector.POLL_MS, TimeUnit.MILLISECONDS);
       news.drainPermits();
       window.values().forEach(this::collect);

@@ -139,7 +139,7 @@ public final class Webhook implements Connector {
         "pause:%s:%x".formatted(settings.name(), settings.receiver().url().toString().hashCode());
     this.pause = new AskedPause(client, coordinator, progressByName.apply(pauseName));
     this.json = new RecordJson(coordinator);
-    this.ahead = new PostsAhead(coordinator, settings, this::post);
+    this.ahead = new PostsAhead(coordinator, settings, this::post, this::noteProgress);
   }
 
   @Override

@@ -80,6 +80,24 @@ class SideBySideTest {
     assertThat(accepted).endsWith(0, 2);
   }
 
+  @Test
+  void whatWasAcceptedIsNotedWhileTheNextRecordAwaitsItsAnswer() throws Exception {
+    CompletableFuture<Integer> first = new CompletableFuture<>();
+    CompletableFuture<Integer> last = new CompletableFuture<>();
+    statusOfOffset = offset -> offset == 0 ? first.join() : offset == 3 ? last.join() : 200;
+    publish("a", "b", "c", "slow");
+    try (ConnectorRunner unused = run(16)) {
+      awaitAccepted(2);
+      first.complete(200);
+      while (noted("") < 3) {
+        Thread.sleep(5);
+      }
+      assertThat(overlaps).as("posts that were repeated after a timeout").isEmpty();
+    } finally {
+      last.complete(200);
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 16})
   void eachKeyKeepsItsOrderAndNothingPassesAGapThroughFailuresAndFailovers(int atOnce)
