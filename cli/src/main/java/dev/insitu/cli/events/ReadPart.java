@@ -12,12 +12,18 @@ import org.jspecify.annotations.Nullable;
 final class ReadPart {
   private static final long BYTES_A_STEP = 8 << 20;
 
+  /** A step is followed by a pause of so many times its length, which is left to new rows. */
+  private static final int PAUSE_FACTOR = 30;
+
+  private static final long LONGEST_PAUSE_NANOS = 1_000_000_000;
+
   /** One for each pass over the file, since it may have changed between two. */
   private final List<ReadChecksum> passes;
 
   private String intactAt;
   private @Nullable String comparedAt;
   private boolean hasChanged;
+  private long nextStepNanos = System.nanoTime();
 
   /**
    * @param stamp taken before the first pass
@@ -33,10 +39,16 @@ final class ReadPart {
 
   /** Takes one step towards {@link #isIntactAt}. Returns whether a change has been found. */
   boolean showsChange(String stamp) throws IOException {
-    if (comparedAt == null && !intactAt.equals(stamp)) {
-      begin(stamp);
+    long startNanos = System.nanoTime();
+    if (startNanos - nextStepNanos >= 0) {
+      if (comparedAt == null && !intactAt.equals(stamp)) {
+        begin(stamp);
+      }
+      compare(BYTES_A_STEP);
+      long tookNanos = System.nanoTime() - startNanos;
+      nextStepNanos = startNanos + Math.min(LONGEST_PAUSE_NANOS, PAUSE_FACTOR * tookNanos);
     }
-    return compare(BYTES_A_STEP);
+    return hasChanged;
   }
 
   /** Compares all at once. A file's date is too coarse to show its writer's very last change. */

@@ -65,10 +65,10 @@ final class TextDoubts {
     boolean mayMeanMissing = text.length() <= LONGEST_WORD_FOR_MISSING;
     for (int i = 0; i < text.length(); i++) {
       char next = text.charAt(i);
-      if (next < ' ' || next > '~') {
+      if (next < ' ' || (next > '~' && !Character.isLetter(next))) {
         return false;
       }
-      mayMeanMissing &= !Character.isDigit(next);
+      mayMeanMissing &= next < '0' || next > '9';
     }
     return !mayMeanMissing;
   }
