@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The data of every format opens whole, and what was under way in it is finished. */
 @Tag("slow")
@@ -66,9 +67,10 @@ class GoldenFoldersTest {
     }
   }
 
-  @Test
-  void lateStreamsFinerSumsActionsAndTablesGoOnWhereTheyWere() throws Exception {
-    try (GoldenCluster cluster = new GoldenCluster("15-2", folder)) {
+  @ParameterizedTest
+  @ValueSource(strings = {"15-2", "16-2"})
+  void lateStreamsFinerSumsActionsAndTablesGoOnWhereTheyWere(String format) throws Exception {
+    try (GoldenCluster cluster = new GoldenCluster(format, folder)) {
       cluster.startAll();
       givesTheSameAnswers(cluster);
       knowsItsIds(cluster);
