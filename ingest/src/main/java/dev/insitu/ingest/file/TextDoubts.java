@@ -41,6 +41,7 @@ final class TextDoubts {
   private final Map<String, String> byLastDigits = new HashMap<>();
   private final Set<String> texts = new HashSet<>();
   private final Map<String, String> byFolded = new HashMap<>();
+  private boolean compares = true;
   private boolean done;
   private long checked;
 
@@ -49,11 +50,16 @@ final class TextDoubts {
     if (done) {
       return Optional.empty();
     }
-    boolean compares =
-        texts.size() < MOST_TEXTS && (++checked <= MOST_ROWS_OF_NAMES || texts.size() <= FEW_TEXTS);
     Optional<String> doubt =
-        (compares ? texts.add(text) : !isPlain(text)) ? doubtOf(text, compares) : Optional.empty();
+        (compares ? texts.add(text) : !isPlain(text)) ? doubtOf(text) : Optional.empty();
     done = doubt.isPresent();
+    boolean holdsNames = ++checked > MOST_ROWS_OF_NAMES && texts.size() > FEW_TEXTS;
+    if (compares && (done || holdsNames || texts.size() == MOST_TEXTS)) {
+      compares = false;
+      texts.clear();
+      byFolded.clear();
+      byLastDigits.clear();
+    }
     return doubt;
   }
 
@@ -73,10 +79,7 @@ final class TextDoubts {
     return !mayMeanMissing;
   }
 
-  /**
-   * @param compares whether to hold it against the column's other texts too
-   */
-  private Optional<String> doubtOf(String text, boolean compares) {
+  private Optional<String> doubtOf(String text) {
     String plain = Normalizer.normalize(text, Normalizer.Form.NFKC);
     Matcher invisible = INVISIBLE.matcher(plain);
     String visible = invisible.replaceAll("");
