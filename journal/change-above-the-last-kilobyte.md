@@ -10,6 +10,6 @@ A line with 512 zero bytes in a row is now a mistake. A hole in a column that th
 
 We rejected opening the file anew at each change, which takes a SHA-256 of every line each time. We also rejected waiting at a hole: a crash can leave one for good in a file that goes on growing.
 
-**Cost.** Up to 8 MB of reads for each pass and step while a file changes, mostly from the page cache. A change in a file of 1 GB is found within about 26 s. The line with the hole is set aside, although its rows are saved later.
+**Cost.** Up to 8 MB of reads for each pass and step while a file changes, and each step is followed by a pause of 30 times its length. By arithmetic, a change in a file of 1 GB is found within about a minute. [The times](warnings-that-stopped.md) are as before. The line with the hole is set aside, although its rows are saved later.
 
 **Test.** `ChangedInPlaceTest`, with seeded orders of blocks, mends and restarts.
