@@ -208,8 +208,9 @@ public final class KeyEvictor {
     MemoryBudget memory = environment.memory();
     Set<SiteId> heaviest =
         tier == Tier.COLD ? Set.of() : memory.use().heaviest(environment.sites());
-    long spared =
-        Math.max(LEAST_SPARED, keysIn((long) (SHARE_SPARED * budgetBytes())) / lanes.size());
+    // A few for each shard can be more than a small budget, and a cold key has no deadline.
+    int least = tier == Tier.COLD && excessOver(SHARE_FOR_ANY) > 0 ? 0 : LEAST_SPARED;
+    long spared = Math.max(least, keysIn((long) (SHARE_SPARED * budgetBytes())) / lanes.size());
     for (LaneState lane : lanes.values()) {
       List<OpenKey> keys =
           lane.parked()

@@ -30,9 +30,9 @@ public record Metrics(List<String> lines) {
     return exactSum("insitu_standby_wanted ") > 0;
   }
 
-  /** Whether a coordinator knows of a standby team that could take over without loading a key. */
+  /** Whether a coordinator knows of a standby team that could be promoted without loading a key. */
   public boolean knowsWarmStandby() {
-    return exactSum("insitu_standby_warm ") > 0;
+    return exactSum("insitu_standby_warm ") + exactSum("insitu_standby_lacks_voter ") > 0;
   }
 
   /** One of a coordinator's own gauges, such as {@code open_keys}. */

@@ -47,6 +47,10 @@ final class StandbyService implements StandbyApi {
         "1 if a standby team could take over without loading a key",
         () -> status().wouldTakeOver() ? 1 : 0);
     metrics.gauge(
+        "insitu_standby_lacks_voter",
+        "1 if the standby is ready, but the alert log would stop with the active team",
+        () -> status().isWarm() && status().lacksAVoter() ? 1 : 0);
+    metrics.gauge(
         "insitu_standby_shards", "The shards that the standby team holds", () -> status().shards());
     metrics.gauge(
         "insitu_standby_behind_seconds",
