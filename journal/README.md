@@ -79,6 +79,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [One record of what the sites have sent](one-record-of-what-was-sent.md), and [a warm or a cold successor](warm-or-cold-successor.md). Later, [a hot standby](hot-standby.md), [how it is copied](copying-a-standby.md), [holes in its feed](holes-in-the-feed.md), [what its first seeds found](seeds-of-the-standby.md), and [a removal that keeps the shards](warm-removal.md).
 
 **Finding bugs**
+- [The checks of the first fixes of 0.9.0](checks-of-the-first-fixes-of-0.9.0.md).
 - [The reference, the traffic and the checker](reference-and-checker.md).
 - [Changing a lateness during cuts of hours, in the ordeal](standstills-in-the-ordeal.md).
 - [Making the simulator fast](simulator-speed.md), and [making it show a takeover that collapses](simulated-takeovers.md).
@@ -245,6 +246,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A rule said `live` while the matches of a long replay waited](late-replay-said-live.md)
 
 **Crashes and hangs**
+- [The keys that each shard spared outgrew a small budget](spared-keys-outgrew-a-budget.md)
 - [Waiting keys and windows filled the coordinators' heaps](coordinators-uncounted-heap.md)
 - [One key could end every coordinator](a-key-that-fails.md)
 - [A sum of 3,000 quotients had no verdict](sums-of-quotients.md)

@@ -6,6 +6,6 @@
 
 **Fix.** The engine goes on asking the first. Operators get `short_handed` unless most voters are fit without one of the active team. The command, the console, the metric and the Ansible role all read that word. A further state in the enum was our first try, but the engine would have had to treat it as warm everywhere.
 
-**Cost.** The alarm also rings while a voter is down for five minutes.
+**Cost.** The alarm also rings while a voter is down for five minutes. The rig read the same metric, and saw no standby warm after a location's loss, so `insitu_standby_lacks_voter` tells the two apart.
 
 **Test.** `PromotionTest.aStandbyWouldTakeOverOnlyIfTheLogOutlivesTheActiveTeam`.
