@@ -4,7 +4,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>dev.insitu</groupId>
   <artifactId>insitu</artifactId>
-  <version>0.9.0</version>
+  <version>0.10.0</version>
   <packaging>pom</packaging>
   <description>Finds fraud that spans many sites while almost no data leaves them</description>
 

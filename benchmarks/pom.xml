@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.insitu</groupId>
     <artifactId>insitu</artifactId>
-    <version>0.9.0</version>
+    <version>0.10.0</version>
   </parent>
   <artifactId>insitu-benchmarks</artifactId>
   <description>JMH benchmarks, and Apache Flink as a peer</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.insitu</groupId>
     <artifactId>insitu</artifactId>
-    <version>0.9.0</version>
+    <version>0.10.0</version>
   </parent>
   <artifactId>insitu-host</artifactId>
   <description>What a node has from its machine: files, certificates, clocks and timers</description>

@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.insitu</groupId>
     <artifactId>insitu</artifactId>
-    <version>0.9.0</version>
+    <version>0.10.0</version>
   </parent>
   <artifactId>insitu-server</artifactId>
   <description>A running node: a site's member or a coordinator, with its threads and disks</description>

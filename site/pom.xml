@@ -5,7 +5,7 @@
   <parent>
     <groupId>dev.insitu</groupId>
     <artifactId>insitu</artifactId>
-    <version>0.9.0</version>
+    <version>0.10.0</version>
   </parent>
   <artifactId>insitu-site</artifactId>
   <description>The event cache and the local filter</description>

@@ -1,7 +1,7 @@
 openapi: 3.1.0
 info:
   title: Insitu
-  version: 0.9.0
+  version: 0.10.0
   description: >-
     Events go to any member of a site; alerts, rules and verdicts come from any coordinator. An
     operation's tags name the nodes that serve it, and its security the right that its token needs.

@@ -19,7 +19,8 @@ public enum FeatureLevel {
   V13(13, 21, "0.6.0"),
   V14(14, 22, "0.7.0"),
   V15(15, 23, "0.8.0"),
-  V16(16, 24, "0.9.0");
+  V16(16, 24, "0.9.0"),
+  V17(17, 25, "0.10.0");
 
   /** The oldest level whose data this build opens. */
   public static final FeatureLevel OLDEST = V8;
@@ -28,7 +29,7 @@ public enum FeatureLevel {
   public static final FeatureLevel LOWEST = V14;
 
   /** The highest level of this build, at which a new cluster starts. */
-  public static final FeatureLevel NEWEST = V16;
+  public static final FeatureLevel NEWEST = V17;
 
   private final int number;
   private final int linkFormat;
