@@ -157,6 +157,11 @@ public final class AdmissionControl {
     }
   }
 
+  /** Whether the site has lately had to lower its limit on pushes. */
+  public boolean isHeldBack() {
+    return pushes.isSlowedDown();
+  }
+
   /**
    * Whether first claims count toward the pushes. Every cold start brings a burst of them, which
    * passes. But where most keys are new, nothing else can end the coordinators' overload.

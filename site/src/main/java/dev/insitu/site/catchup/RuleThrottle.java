@@ -69,6 +69,7 @@ public final class RuleThrottle {
   private double level;
   private int laggingRules;
   private long nowMs;
+  private long pausedMs = Time.MIN_TIME;
 
   public RuleThrottle(AdmissionControl admission) {
     this.admission = admission;
@@ -158,8 +159,14 @@ public final class RuleThrottle {
     return nowMs < account.pausedUntilMs;
   }
 
+  /** Whether some coordinator has had more work than it could do, a moment ago. */
+  public boolean hasPausedLately() {
+    return nowMs - pausedMs < 4 * PAUSE_MS;
+  }
+
   /** Several coordinators may say so in the same round, which halves the pace only once. */
   public void pause(Account account) {
+    pausedMs = nowMs;
     account.pausedUntilMs = nowMs + PAUSE_MS;
     if (nowMs - account.cutMs > PAUSE_MS / 2) {
       account.cutMs = nowMs;

@@ -17,7 +17,7 @@ public final class FilterStrategy {
     SILENT,
     /** Every key is claimed, and only pulls for those reach this site. */
     CLAIMING,
-    /** Filtering does not pay on this traffic, so every event is pushed. */
+    /** Filtering does not pay on this traffic, so every event is pushed for a short spell. */
     PUSHING
   }
 
@@ -61,9 +61,6 @@ public final class FilterStrategy {
   /** A new leader's first reports hold the pulls that waited for it, and few events to pay them. */
   private static final long SETTLING_MS = 5_000;
 
-  private static final long SHORTEST_PUSHING_MS = 3 * HORIZON_MS;
-  private static final long LONGEST_PUSHING_MS = 24 * HORIZON_MS;
-
   /** In horizons, the time that a claim has to pay for itself. It is 1 but in a long lane. */
   private final double horizons;
 
@@ -72,7 +69,10 @@ public final class FilterStrategy {
   private long changedMs;
   private long updatedMs;
   private long triedAllowanceMs = Time.MIN_TIME;
-  private long pushingForMs = SHORTEST_PUSHING_MS / 2;
+  private final PushingSpell spell = new PushingSpell();
+
+  /** Whether the coordinators or the line have more than they can take. */
+  private boolean isHeldBack;
 
   /** What the other of SILENT and CLAIMING would have saved. */
   private double regret;
@@ -133,6 +133,19 @@ public final class FilterStrategy {
   }
 
   /**
+   * Begins a report, which must not push everything unless that is harmless.
+   *
+   * @param events how many new ones it will cover
+   * @param heldBack whether the site has lately been told to send less
+   */
+  public void prepare(long events, boolean heldBack, long nowMs) {
+    isHeldBack = heldBack;
+    if (mode == Mode.PUSHING && (heldBack || !spell.covers(events, nowMs))) {
+      change(Mode.CLAIMING, nowMs);
+    }
+  }
+
+  /**
    * Accounts for one report: the new events that it covered, the requests that it served, and what
    * it said.
    */
@@ -142,7 +155,8 @@ public final class FilterStrategy {
     startedMs = recentIfPushed == 0 ? nowMs - 1 : startedMs;
     double said = pushes * EVENT + claims * CLAIM + replies * REPLY;
     double owed = claims * (REQUEST + REPLY);
-    double fade = Math.max(0, 1 - Math.max(0, nowMs - updatedMs) / (double) HORIZON_MS);
+    long elapsedMs = Math.max(0, nowMs - updatedMs);
+    double fade = Math.max(0, 1 - elapsedMs / (double) HORIZON_MS);
     updatedMs = nowMs;
     recentIfPushed = recentIfPushed * fade + events * EVENT;
     recentSaid = recentSaid * fade + said;
@@ -155,18 +169,23 @@ public final class FilterStrategy {
             credit + events * EVENT - said - owed - requests * REQUEST,
             Math.max(recentIfPushed, LEAST_SAVINGS));
 
-    if (mode == Mode.PUSHING && nowMs - changedMs > Math.max(pushingForMs, horizons * HORIZON_MS)) {
-      change(Mode.CLAIMING, nowMs);
-    } else if (mode == Mode.CLAIMING && keysSeldomRecur(nowMs)) {
+    if (mode == Mode.PUSHING) {
+      spell.spend(events, nowMs);
+      prepare(0, isHeldBack, nowMs);
+      return;
+    }
+    spell.record(events, pushes, said + requests * REQUEST - events * EVENT, elapsedMs);
+    if (mode == Mode.CLAIMING && keysSeldomRecur(nowMs)) {
       tryAllowance(nowMs);
-    } else if (mode != Mode.PUSHING
-        && nowMs - startedMs >= SETTLING_MS
-        && -credit
-            > Math.min(
-                OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY,
-                2 * OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY / 8)) {
+    } else if (nowMs - startedMs >= SETTLING_MS && -credit > overdraft(nowMs)) {
       giveUp(nowMs);
     }
+  }
+
+  private double overdraft(long nowMs) {
+    return Math.min(
+        OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY,
+        2 * OVERDRAFT * horizonIfPushed(nowMs) + LEEWAY / 8);
   }
 
   /**
@@ -198,13 +217,13 @@ public final class FilterStrategy {
         && (allowancePaid || nowMs - triedAllowanceMs > HORIZON_MS)) {
       mistaken = allowancePaid ? 2 * mistaken - credit : mistaken;
       tryAllowance(nowMs);
-    } else if (recentOverhead < LEEWAY + bearableOverhead()) {
-      // Events that had to be sent are no reason to send the others too.
-      credit = 0;
     } else {
-      boolean relapse = nowMs - changedMs < pushingForMs;
-      pushingForMs = relapse ? Math.min(2 * pushingForMs, LONGEST_PUSHING_MS) : SHORTEST_PUSHING_MS;
-      change(Mode.PUSHING, nowMs);
+      // The debt stands, so that the next spell follows soon if filtering still does not pay.
+      credit = -overdraft(nowMs);
+      // Events that had to be sent are no reason to send the others too.
+      if (recentOverhead >= LEEWAY + bearableOverhead() && !isHeldBack && spell.mayBegin()) {
+        change(Mode.PUSHING, nowMs);
+      }
     }
   }
 
@@ -267,8 +286,11 @@ public final class FilterStrategy {
   public void change(Mode next, long nowMs) {
     if (mode == Mode.PUSHING) {
       // What was pushed says nothing about what filtering spends its bytes on.
-      credit = 0;
       recentSaid = 0;
+      recentLightClaims = 0;
+    }
+    if (next == Mode.PUSHING) {
+      spell.begin(nowMs);
     }
     allowancePaid = false;
     mode = next;

@@ -298,6 +298,8 @@ public final class LaneFilter {
       Recurrence.Finding finding = recurrence.judge(state, cache);
       rules.values().forEach(rule -> rule.judgeAllowance(finding));
     }
+    boolean isHeldBack = admission.isHeldBack() || throttle.hasPausedLately();
+    together.prepare(cache.indexed() - accounted, isHeldBack, state.closedMs());
     boolean pushing = rules.size() > 1 && together.mode() == FilterStrategy.Mode.PUSHING;
     // What a new rule overspends must not make the older or the cheaper ones push their events.
     boolean anyNew = pushing && rules.values().stream().anyMatch(this::isNew);
@@ -317,6 +319,7 @@ public final class LaneFilter {
       rule.prepare(
           pushing && (!anyNew || isNew(rule) && rule.strategy().recentSaid() >= meanSaid),
           claimsAll,
+          isHeldBack,
           cache,
           rules.values());
     }

@@ -220,10 +220,15 @@ public final class RuleFilter {
 
   /** Begins a report. A higher allowance needs no rescan, and is taken at once. */
   void prepare(
-      boolean laneHasGivenUp, boolean claimsAll, LaneCache cache, Collection<RuleFilter> others) {
+      boolean laneHasGivenUp,
+      boolean claimsAll,
+      boolean isHeldBack,
+      LaneCache cache,
+      Collection<RuleFilter> others) {
     lanePushes = laneHasGivenUp;
     laneClaimsAll = claimsAll;
     long nowMs = site.closedMs();
+    strategy.prepare(state.indexed - accounted, isHeldBack || lags(), nowMs);
     if (enforced && latenessChangedMs != cache.lane().latenessChangedMs()) {
       // A site that hears of a raise too late has dropped events of windows that count again.
       latenessChangedMs = cache.lane().latenessChangedMs();

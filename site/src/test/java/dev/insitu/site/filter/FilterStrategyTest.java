@@ -2,10 +2,8 @@ package dev.insitu.site.filter;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.insitu.testing.KnownBug;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A busy site sees forty new light keys a second, and hears every two minutes of the pulls. */
 class FilterStrategyTest {
@@ -22,7 +20,6 @@ class FilterStrategyTest {
   }
 
   @Test
-  @ExpectedToFail(value = "only a timer ends pushing", withExceptions = KnownBug.class)
   void pushingEndsSoonAfterTheStormThatBeganIt() {
     FilterStrategy stormy = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
     long timeMs = 0;
@@ -34,7 +31,72 @@ class FilterStrategyTest {
       stormy.record(100, 0, stormy.mode() == FilterStrategy.Mode.PUSHING ? 100 : 0, 0, 0, timeMs);
     }
 
-    KnownBug.breaks(() -> assertThat(stormy.mode()).isNotEqualTo(FilterStrategy.Mode.PUSHING));
+    assertThat(stormy.mode()).isNotEqualTo(FilterStrategy.Mode.PUSHING);
+  }
+
+  @Test
+  void nothingIsPushedFromHalfAMinuteAfterAStormOfAnyLength() {
+    for (long stormMs = 20_000; stormMs < 7_200_000; stormMs *= 3) {
+      FilterStrategy stormy = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+      passStorm(stormy, stormMs, false);
+      for (long calmMs = 0; calmMs < 600_000; calmMs += 500) {
+        stormy.prepare(100, false, stormMs + calmMs);
+        boolean pushes = stormy.mode() == FilterStrategy.Mode.PUSHING;
+        assertThat(pushes && calmMs > PushingSpell.LONGEST_MS + 5_000).isFalse();
+        stormy.record(100, 0, pushes ? 100 : 0, 0, 0, stormMs + calmMs);
+      }
+    }
+  }
+
+  @Test
+  void aLastingStormCostsLittleMoreThanPushingAll() {
+    FilterStrategy stormy = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+
+    assertThat(passStorm(stormy, 3_600_000, false)).isLessThan(7_200 / 15);
+  }
+
+  @Test
+  void aSiteThatIsHeldBackNeverPushesAll() {
+    FilterStrategy stormy = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+    assertThat(passStorm(stormy, 20_000, true)).isEqualTo(40);
+
+    FilterStrategy pushing = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+    passStorm(pushing, 20_000, false);
+    pushing.prepare(100, true, 20_000);
+    assertThat(pushing.mode()).isEqualTo(FilterStrategy.Mode.CLAIMING);
+  }
+
+  @Test
+  void aSurgeIsFilteredFromItsFirstReport() {
+    FilterStrategy stormy = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+    passStorm(stormy, 20_000, false);
+    stormy.prepare(150, false, 20_000);
+    assertThat(stormy.mode()).isEqualTo(FilterStrategy.Mode.PUSHING);
+
+    stormy.prepare(8_000, false, 20_000);
+
+    assertThat(stormy.mode()).isEqualTo(FilterStrategy.Mode.CLAIMING);
+  }
+
+  @Test
+  void pullsThatFetchFewEventsAreNoReasonToPushAll() {
+    FilterStrategy pulled = new FilterStrategy(FilterStrategy.Mode.CLAIMING, 0);
+    for (long atMs = 0; atMs < 600_000; atMs += 500) {
+      pulled.record(150, 1_000, 10, 100, 1_000, atMs);
+      assertThat(pulled.mode()).isNotEqualTo(FilterStrategy.Mode.PUSHING);
+    }
+  }
+
+  /** Each event that is filtered is claimed and then pulled. Returns in how many beats that was. */
+  private static int passStorm(FilterStrategy stormy, long untilMs, boolean heldBack) {
+    int filtered = 0;
+    for (long atMs = 0; atMs < untilMs; atMs += 500) {
+      stormy.prepare(100, heldBack, atMs);
+      int each = stormy.mode() == FilterStrategy.Mode.PUSHING ? 0 : 100;
+      stormy.record(100, each, 100, each, each, atMs);
+      filtered += each / 100;
+    }
+    return filtered;
   }
 
   @Test
