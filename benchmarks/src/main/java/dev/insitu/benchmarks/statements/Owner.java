@@ -1,5 +1,11 @@
 package dev.insitu.benchmarks.statements;
 
+import dev.insitu.coordinator.evaluation.Previews;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.util.function.IntPredicate;
+import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.casework.Casework;
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.alertlog.store.KeyValueStore;
 import dev.insitu.coordinator.evaluation.Allowances;
@@ -51,14 +57,10 @@ final class Owner implements Workers {
   private static final long ANSWERED_WITHIN_MS = 1_000;
   private static final long REPEATED_WITHIN_MS = 60_000;
 
-  private final Topology topology =
-      new Topology(
-          IntStream.range(0, Workloads.SITES)
-              .mapToObj(seat -> new Topology.Group("s" + seat, List.of("s" + seat + "/a")))
-              .toList(),
-          List.of(),
-          Topology.DEFAULT_BEAT_MS);
-  private final SiteIds sites = new SiteIds(topology);
+  private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
+  private final Topology topology;
+  private final SiteIds sites;
   private final Queue<Runnable> turns = new ArrayDeque<>();
   private final Queue<byte[]> entries = new ArrayDeque<>();
   private final AlertLogStateMachine log;
@@ -74,6 +76,10 @@ final class Owner implements Workers {
   private long lostMs = Time.MIN_TIME;
   private long beat;
   private long logBytes;
+  private IntPredicate isSlow = seat -> false;
+  private int slowBeats;
+  private long logNanos;
+  private long proposerNanos;
 
   /** When each site was last asked about a key. */
   private final Map<List<Object>, Long> pulledMs = new HashMap<>();
@@ -81,16 +87,25 @@ final class Owner implements Workers {
   private long nowMs;
 
   /** No site has a lower allowance than the given one. */
-  Owner(Script script, KeyValueStore store, int phones, Steps leastAllowance) {
+  Owner(Script script, KeyValueStore store, int siteCount, int phones, Steps leastAllowance) {
+    topology =
+        new Topology(
+            IntStream.range(0, siteCount)
+                .mapToObj(seat -> new Topology.Group("s" + seat, List.of("s" + seat + "/a")))
+                .toList(),
+            List.of(),
+            Topology.DEFAULT_BEAT_MS);
+    sites = new SiteIds(topology);
     shardCount = Math.min(Shards.COUNT, Math.max(1, Math.round((float) phones / PHONES_PER_SHARD)));
     gathered = perShard();
     this.leastAllowance = leastAllowance;
-    log = new AlertLogStateMachine(topology, store);
+    log = Casework.openLog(topology, store);
     List<String> rules = script.rules().stream().map(Rule::text).toList();
     log.apply(
         0,
         CommandCodec.encode(
-            List.of(new Command.Found("c0", 1, Plan.ADAPTIVE, script.streams(), rules, 0))));
+            List.of(new Command.Found("c0", 1, Plan.ADAPTIVE, script.streams(), rules, 0, FeatureLevel.NEWEST, true),
+ new Command.ListSites(topology.siteList(), 0))));
     lanes = List.copyOf(new TreeMap<>(new LaneCompiler().compile(log.catalog())).values());
     for (Lane lane : lanes) {
       allowances.put(lane.id(), new Allowances(sites, topology.roster()));
@@ -138,6 +153,12 @@ final class Owner implements Workers {
     lostMs = nowMs;
   }
 
+  /** From now on these sites are slow, and close each beat so much later than the others. */
+  void slow(IntPredicate seats, int beats) {
+    isSlow = seats;
+    slowBeats = beats;
+  }
+
   /** Hands the shards what has been taken, and does all the work that follows. */
   void work(long nowMs, boolean ticks) {
     this.nowMs = nowMs;
@@ -155,12 +176,31 @@ final class Owner implements Workers {
       for (int left = turns.size(); left > 0; left--) {
         turns.remove().run();
       }
-      for (byte[] entry; (entry = entries.poll()) != null; ) {
-        log.apply(log.appliedIndex() + 1, entry);
-        proposer.onApplied(entry);
-      }
+      long startNanos = THREADS.getCurrentThreadCpuTime();
+      applyEntries();
+      long appliedNanos = THREADS.getCurrentThreadCpuTime();
       proposer.flush();
+      logNanos += appliedNanos - startNanos;
+      proposerNanos += THREADS.getCurrentThreadCpuTime() - appliedNanos;
     }
+  }
+
+  private void applyEntries() {
+    for (byte[] entry; (entry = entries.poll()) != null; ) {
+      log.apply(log.appliedIndex() + 1, entry);
+      proposer.onApplied(entry);
+      log.records().writeNextColumns();
+    }
+  }
+
+  /** The processor time of what a node does on the thread that applies its log. */
+  long logNanos() {
+    return logNanos;
+  }
+
+  /** That of making the entries, which a node does on its control thread. */
+  long proposerNanos() {
+    return proposerNanos;
   }
 
   long records() {
@@ -219,8 +259,11 @@ final class Owner implements Workers {
             lostMs,
             Time.MIN_TIME,
             Time.MIN_TIME);
+    SitePosition slow =
+        new SitePosition(
+            true, beat - slowBeats, Shards.NONE, Shards.NONE, Time.MIN_TIME, Time.MIN_TIME, Time.MIN_TIME, Previews.NONE, true, false);
     List<SitePosition> positions =
-        sites.all().stream().map(site -> unheard.contains(site) ? lost : heard).toList();
+        sites.all().stream().map(site -> unheard.contains(site) ? lost : isSlow.test(site.seat()) ? slow : heard).toList();
     ShardBatch.Sites known = new ShardBatch.Sites(positions, unheard, Shards.NONE);
     List<EvaluationContext> contexts =
         lanes.stream()

@@ -35,14 +35,15 @@ public final class StatementCost implements Callable<Integer> {
   enum Load {
     CLAIMS,
     STANDING,
-    STORM
+    STORM,
+    ALERTS
   }
 
   private record Reading(long cpuNanos, long allocatedBytes, long logBytes) {}
 
   @Parameters(
       description =
-          "claims, of a cold start; standing ones, for their memory; or a mixed storm's events.")
+          "claims, of a cold start; standing ones, for their memory; a mixed storm's events; or alerts that name slow sites.")
   private Load load;
 
   @Option(
@@ -94,6 +95,12 @@ public final class StatementCost implements Callable<Integer> {
       Shards.useSecret(secret);
       measureStanding(script);
       return 0;
+    } else if (load == Load.ALERTS) {
+      Shards.useSecret(secret);
+      try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
+        new AlertFlood(store, seed).measure();
+      }
+      return 0;
     }
     List<Playback.Frame> frames;
     long measuredFromMs;
@@ -113,14 +120,14 @@ public final class StatementCost implements Callable<Integer> {
     Shards.useSecret(secret);
     try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
       Steps least = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, allowances ? 1 : 0);
-      measure(new Playback(new Owner(script, store, phones, least), frames), measuredFromMs);
+      measure(new Playback(new Owner(script, store, Workloads.SITES, phones, least), frames), measuredFromMs);
     }
     return 0;
   }
 
   private void measureStanding(Script script) throws IOException {
     try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
-      Owner owner = new Owner(script, store, phones, Steps.NONE);
+      Owner owner = new Owner(script, store, Workloads.SITES, phones, Steps.NONE);
       long idleHeapBytes = liveHeapBytes();
       Reading start = read(owner);
       long claims = new StandingClaims(owner, seed).play(phones, mostClaims);
