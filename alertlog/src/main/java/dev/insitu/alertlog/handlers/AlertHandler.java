@@ -200,8 +200,9 @@ public final class AlertHandler implements StateHandler {
 
   /** No window waits for a site that will never return. */
   private Command.Alert withoutRemovedSites(Command.Alert alert) {
-    return alert.withUnheard(
-        alert.unheard().stream().filter(site -> gaps.removedMs(site) == Time.MAX_TIME).toList());
+    List<String> present = new ArrayList<>(alert.unheard());
+    present.removeIf(site -> gaps.removedMs(site) != Time.MAX_TIME);
+    return alert.withUnheard(present);
   }
 
   /** A way for an alert that has met a bug. Below level 16, every replica skips such an alert. */
@@ -265,10 +266,11 @@ public final class AlertHandler implements StateHandler {
   /** Its premise is the offset of the record that it is meant to replace. */
   private boolean replacesLast(Batch batch, Optional<Command> previous, Command.Alert revision) {
     long offset =
-        premise(previous, CommandBody.KindCase.REVISES).map(CommandBody::getRevises).orElse(-1L);
+        premise(previous, CommandBody.KindCase.REVISES)
+            .map(CommandBody::getRevises)
+            .orElse(UnrevisedAlerts.ANY_OFFSET);
     return sites.knowsAllSites(revision.seats())
-        && (offset < 0 || unrevised.isLastAt(revision, offset))
-        && unrevised.removeIfRevised(batch, revision);
+        && unrevised.removeIfRevised(batch, revision, offset);
   }
 
   /** Its premise is the end of an earlier alert of its key, on which it counts. */

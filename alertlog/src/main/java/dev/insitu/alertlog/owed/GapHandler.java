@@ -82,7 +82,7 @@ public final class GapHandler implements StateHandler {
   /** When the site was removed, or {@link Time#MAX_TIME} if the log does not show that. */
   public long removedMs(String site) {
     // A site that had left before the log began has no gap, until the log finds a loss.
-    return sites.siteList().isRemoved(site)
+    return sites.isRemoved(site)
         ? removalIn(catalog.ruleSet().catalog(), site).orElse(lostUntilMs(site))
         : Time.MAX_TIME;
   }

@@ -13,6 +13,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Shadow;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,6 +28,8 @@ import java.util.function.Predicate;
  * the offset. A shard has a second queue for the shadows, whose log has offsets of its own.
  */
 public final class UnrevisedAlerts {
+  public static final long ANY_OFFSET = -1;
+
   /** Stands in place of a queue in the rows by id. */
   private static final long BY_ID = -1;
 
@@ -86,25 +89,27 @@ public final class UnrevisedAlerts {
     return store.get(UNREVISED, Rows.of(queue, offset)) != null;
   }
 
-  /** Whether the last record with this revision's id lies at this offset, and leaves a site out. */
-  public boolean isLastAt(Command.Alert revision, long offset) {
-    byte[] last = store.get(UNREVISED, idRow(revision));
-    return last != null && Rows.number(last, 1) == offset;
-  }
-
-  /** Removes the record that a revision replaces. It must have heard a site that that had not. */
-  public boolean removeIfRevised(Batch batch, Command.Alert revision) {
-    byte[] offset = store.get(UNREVISED, idRow(revision));
-    byte[] key = offset == null ? null : Rows.of(queueOf(revision), Rows.number(offset, 1));
+  /**
+   * Removes the record that a revision replaces. It must have heard a site that that had not.
+   *
+   * @param expected where the last record with its id must lie, unless this is negative
+   */
+  public boolean removeIfRevised(Batch batch, Command.Alert revision, long expected) {
+    byte[] id = idRow(revision);
+    byte[] offset = store.get(UNREVISED, id);
+    byte[] key =
+        offset == null || (expected >= 0 && Rows.number(offset, 1) != expected)
+            ? null
+            : Rows.of(queueOf(revision), Rows.number(offset, 1));
     byte[] row = key == null ? null : store.get(UNREVISED, key);
     if (key == null
         || row == null
         || !(RecordLog.decode(row) instanceof Command.Alert last)
         || revision.asOfMs() < last.asOfMs()
-        || revision.unheard().containsAll(last.unheard())) {
+        || new HashSet<>(revision.unheard()).containsAll(last.unheard())) {
       return false;
     }
-    batch.delete(UNREVISED, idRow(revision));
+    batch.delete(UNREVISED, id);
     batch.delete(UNREVISED, key);
     return true;
   }
@@ -125,7 +130,7 @@ public final class UnrevisedAlerts {
           && mayBeRevised.test(record)
           && (!record.revision()
               || latest.containsKey(record.id())
-              || removeIfRevised(batch, record))) {
+              || removeIfRevised(batch, record, ANY_OFFSET))) {
         latest.put(record.id(), item);
       }
     }

@@ -17,7 +17,11 @@ public final class LeftOutSites {
   private volatile long nowMs = Time.MIN_TIME;
 
   public void note(String site) {
-    notedMs.put(site, nowMs);
+    Long lastMs = notedMs.get(site);
+    // Each alert names the same sites, and a read costs far less than a write.
+    if (lastMs == null || lastMs != nowMs) {
+      notedMs.put(site, nowMs);
+    }
   }
 
   /** A live view. */

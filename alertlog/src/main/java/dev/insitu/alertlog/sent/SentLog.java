@@ -35,7 +35,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
@@ -211,27 +210,31 @@ public final class SentLog implements StateHandler {
    * abridgeable block, any event of the site counts.
    */
   public boolean contradicts(Command.Alert alert, Rule rule, long readPosition) {
-    return contradicts(alert, rule, readPosition, (site, keying) -> true);
+    return contradicts(alert, rule, readPosition, keying -> site -> true);
   }
 
   /** The same for an alert of the entry that is being applied, on the log's thread. */
   public boolean contradictsSinceFence(Command.Alert alert, Rule rule) {
     return contradicts(
-        alert, rule, fence(), (site, keying) -> unread.mayHave(site, keying, alert.key(), fence()));
+        alert, rule, fence(), keying -> unread.mayHave(keying, alert.key(), fence()));
   }
 
   private boolean contradicts(
-      Command.Alert alert, Rule rule, long readPosition, BiPredicate<String, Keying> mayHaveKey) {
+      Command.Alert alert,
+      Rule rule,
+      long readPosition,
+      Function<Keying, Predicate<String>> suspects) {
     if (alert.unheard().isEmpty()) {
       return false;
     }
     long firstMs = alert.endMs() - rule.withinMs() + 1;
     Keying keying = new Keying(rule.stream(), rule.key());
+    Predicate<String> mayHaveKey = suspects.apply(keying);
     for (String site : alert.unheard()) {
       leftOut.note(site);
       if (unfetched.lastAbridgeable(site) > readPosition) {
         return true;
-      } else if (hasBlockAfter(site, readPosition) && mayHaveKey.test(site, keying)) {
+      } else if (hasBlockAfter(site, readPosition) && mayHaveKey.test(site)) {
         for (Period period : periodsFrom(firstMs)) {
           if (!scan(
               new Shelf(period, site),

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /**
  * The keys that left-out sites have sent in the last blocks. It clears nearly every alert without a
@@ -39,24 +40,40 @@ final class UnreadKeys {
     }
   }
 
+  /** The watches of one keying, by site. */
+  private record Watches(Keying keying, Map<String, Watch> bySite) {}
+
   private final SentLog log;
-  private final Map<String, List<Watch>> bySite = new HashMap<>();
+  private final List<Watches> byKeying = new ArrayList<>();
 
   UnreadKeys(SentLog log) {
     this.log = log;
   }
 
-  /** False only if no block after the position tells of this key at this site. */
-  boolean mayHave(String site, Keying keying, String key, long afterPosition) {
-    List<Watch> watches = bySite.computeIfAbsent(site, unused -> new ArrayList<>(1));
-    Watch watch = watches.stream().filter(it -> it.keying.isSameAs(keying)).findAny().orElse(null);
-    if (watch == null || watch.afterPosition > afterPosition) {
-      watches.remove(watch);
-      watch = begin(site, keying, afterPosition);
-      watches.add(watch);
+  /** It is false only for a site of which no block after the position tells of this key. */
+  Predicate<String> mayHave(Keying keying, String key, long afterPosition) {
+    Watches watches = watchesOf(keying);
+    long hash = KeyedHash.of(key);
+    return site -> {
+      Watch watch = watches.bySite().get(site);
+      if (watch == null || watch.afterPosition > afterPosition) {
+        watch = begin(site, keying, afterPosition);
+        watches.bySite().put(site, watch);
+      }
+      return Math.max(watch.lastOfAnyKey, watch.lastPositionByHash.get(hash)) > afterPosition;
+    };
+  }
+
+  private Watches watchesOf(Keying keying) {
+    for (Watches watches : byKeying) {
+      if (watches.keying().isSameAs(keying)) {
+        return watches;
+      }
     }
-    return Math.max(watch.lastOfAnyKey, watch.lastPositionByHash.get(KeyedHash.of(key)))
-        > afterPosition;
+    byKeying.removeIf(watches -> watches.bySite().isEmpty());
+    Watches added = new Watches(keying, new HashMap<>());
+    byKeying.add(added);
+    return added;
   }
 
   private Watch begin(String site, Keying keying, long afterPosition) {
@@ -68,14 +85,18 @@ final class UnreadKeys {
 
   /** Takes the site's part of the block that is being applied. */
   void add(String site, long position, Block part) {
-    List<Watch> watches = bySite.get(site);
-    if (watches != null) {
-      watches.forEach(watch -> watch.add(position, part));
-      watches.removeIf(watch -> watch.lastPositionByHash.size() > watch.mostKeys);
+    for (Watches watches : byKeying) {
+      Watch watch = watches.bySite().get(site);
+      if (watch != null) {
+        watch.add(position, part);
+        if (watch.lastPositionByHash.size() > watch.mostKeys) {
+          watches.bySite().remove(site);
+        }
+      }
     }
   }
 
   void clear() {
-    bySite.clear();
+    byKeying.clear();
   }
 }

@@ -9,11 +9,15 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Message;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /** The cluster's sites, and the history of each one's log. */
 public final class SiteTable {
+  private record Removed(SiteList list, Set<String> names) {}
+
   private final StateMap<Command.Register> incarnations;
   private final StateMap<Command.ListSites> listed;
+  private volatile Removed removed = new Removed(SiteList.NONE, Set.of());
 
   public SiteTable(StateMaps maps) {
     incarnations = maps.ofCommands("sites", Command.Register.class);
@@ -24,6 +28,18 @@ public final class SiteTable {
   public SiteList siteList() {
     Command.ListSites last = listed.get(StateMap.LATEST);
     return last == null ? SiteList.NONE : last.list();
+  }
+
+  /** As {@link SiteList#isRemoved}, but it takes no walk over the sites. */
+  @SuppressWarnings("ReferenceEquality") // Comparing two lists would be that walk.
+  public boolean isRemoved(String site) {
+    SiteList list = siteList();
+    Removed known = removed;
+    if (known.list() != list) {
+      known = new Removed(list, Set.copyOf(list.removed()));
+      removed = known;
+    }
+    return known.names().contains(site);
   }
 
   /** The history of the site's log that its reports must come from, once it has reported. */

@@ -6,7 +6,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.insitu.alertlog.store.KeyValueStore.Batch;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -24,6 +26,9 @@ public final class StateMap<T> {
   private final Function<T, byte[]> encoder;
   private final Function<byte[], T> decoder;
   private volatile NavigableMap<String, T> values = new ConcurrentSkipListMap<>();
+
+  /** The same, since a site's entry is looked up for each of its reports and for many alerts. */
+  private volatile Map<String, T> byId = new ConcurrentHashMap<>();
 
   StateMap(String name, Function<T, byte[]> encoder, Function<byte[], T> decoder) {
     this.prefix = name + "/";
@@ -45,11 +50,12 @@ public final class StateMap<T> {
               new String(key, from.length, key.length - from.length, UTF_8), decoder.apply(value));
           return true;
         });
+    byId = new ConcurrentHashMap<>(loaded);
     values = loaded;
   }
 
   public @Nullable T get(String id) {
-    return values.get(id);
+    return byId.get(id);
   }
 
   /** A live view, in the order of the ids. */
@@ -58,12 +64,14 @@ public final class StateMap<T> {
   }
 
   public void put(Batch batch, String id, T value) {
+    byId.put(id, value);
     values.put(id, value);
     batch.put(STATE, row(id), encoder.apply(value));
   }
 
   public void remove(Batch batch, String id) {
     if (values.remove(id) != null) {
+      byId.remove(id);
       batch.delete(STATE, row(id));
     }
   }

@@ -108,7 +108,9 @@ final class AlertFlood {
       List<List<Statement>> late = saved.size() > SLOW_BEATS ? saved.remove() : List.of();
       for (int seat = 0; seat < SITES; seat++) {
         owner.take(
-            seat, false, !isSlow(seat) ? own.get(seat) : late.isEmpty() ? List.of() : late.get(seat));
+            seat,
+            false,
+            !isSlow(seat) ? own.get(seat) : late.isEmpty() ? List.of() : late.get(seat));
       }
       nowMs += BEAT_MS;
       owner.work(nowMs + BEAT_MS, nowMs % (2 * BEAT_MS) == 0);

@@ -1,15 +1,11 @@
 package dev.insitu.benchmarks.statements;
 
-import dev.insitu.coordinator.evaluation.Previews;
-import java.lang.management.ManagementFactory;
-import java.lang.management.ThreadMXBean;
-import java.util.function.IntPredicate;
-import dev.insitu.protocol.cluster.FeatureLevel;
-import dev.insitu.casework.Casework;
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.alertlog.store.KeyValueStore;
+import dev.insitu.casework.Casework;
 import dev.insitu.coordinator.evaluation.Allowances;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
+import dev.insitu.coordinator.evaluation.Previews;
 import dev.insitu.coordinator.evaluation.SitePosition;
 import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.coordinator.shard.Shard;
@@ -27,6 +23,7 @@ import dev.insitu.protocol.catalog.LaneCompiler;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
@@ -36,6 +33,8 @@ import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Script;
 import it.unimi.dsi.fastutil.ints.IntList;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -44,6 +43,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -104,8 +104,10 @@ final class Owner implements Workers {
     log.apply(
         0,
         CommandCodec.encode(
-            List.of(new Command.Found("c0", 1, Plan.ADAPTIVE, script.streams(), rules, 0, FeatureLevel.NEWEST, true),
- new Command.ListSites(topology.siteList(), 0))));
+            List.of(
+                new Command.Found(
+                    "c0", 1, Plan.ADAPTIVE, script.streams(), rules, 0, FeatureLevel.NEWEST, true),
+                new Command.ListSites(topology.siteList(), 0))));
     lanes = List.copyOf(new TreeMap<>(new LaneCompiler().compile(log.catalog())).values());
     for (Lane lane : lanes) {
       allowances.put(lane.id(), new Allowances(sites, topology.roster()));
@@ -261,9 +263,20 @@ final class Owner implements Workers {
             Time.MIN_TIME);
     SitePosition slow =
         new SitePosition(
-            true, beat - slowBeats, Shards.NONE, Shards.NONE, Time.MIN_TIME, Time.MIN_TIME, Time.MIN_TIME, Previews.NONE, true, false);
+            true,
+            beat - slowBeats,
+            Shards.NONE,
+            Shards.NONE,
+            Time.MIN_TIME,
+            Time.MIN_TIME,
+            Time.MIN_TIME,
+            Previews.NONE,
+            true,
+            false);
     List<SitePosition> positions =
-        sites.all().stream().map(site -> unheard.contains(site) ? lost : isSlow.test(site.seat()) ? slow : heard).toList();
+        sites.all().stream()
+            .map(site -> unheard.contains(site) ? lost : isSlow.test(site.seat()) ? slow : heard)
+            .toList();
     ShardBatch.Sites known = new ShardBatch.Sites(positions, unheard, Shards.NONE);
     List<EvaluationContext> contexts =
         lanes.stream()

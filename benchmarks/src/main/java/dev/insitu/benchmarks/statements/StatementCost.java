@@ -120,7 +120,9 @@ public final class StatementCost implements Callable<Integer> {
     Shards.useSecret(secret);
     try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
       Steps least = Steps.NONE.set(Time.MIN_TIME, Time.MAX_TIME, allowances ? 1 : 0);
-      measure(new Playback(new Owner(script, store, Workloads.SITES, phones, least), frames), measuredFromMs);
+      measure(
+          new Playback(new Owner(script, store, Workloads.SITES, phones, least), frames),
+          measuredFromMs);
     }
     return 0;
   }

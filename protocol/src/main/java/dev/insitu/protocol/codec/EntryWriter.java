@@ -36,8 +36,9 @@ final class EntryWriter extends ByteWriter {
 
   /** Writes the name's number, and after a new number the name itself. */
   void name(String name) {
-    Integer known = names.putIfAbsent(name, names.size());
-    writeVarLong(names.get(name));
+    int next = names.size();
+    Integer known = names.putIfAbsent(name, next);
+    writeVarLong(known == null ? next : known);
     if (known == null) {
       writeString(name);
     }

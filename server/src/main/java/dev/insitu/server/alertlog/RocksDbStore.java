@@ -14,6 +14,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
@@ -52,6 +53,9 @@ import org.slf4j.LoggerFactory;
  *
  * <p>There is no write-ahead log, because the replicated log is one. All tables are flushed
  * together, so both a crash and a snapshot leave the state after some whole batch.
+ *
+ * <p>The latest batches wait on the heap as {@link UnwrittenRows}. No reader can tell: a lookup
+ * goes there first, and whatever else needs them has them written.
  */
 public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
@@ -82,6 +86,11 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private final FileScrubber scrubber = new FileScrubber(this::tableFiles, this::checkLiveFile);
   private final CompletableFuture<IOException> failed = new CompletableFuture<>();
   private final Set<Frozen> frozen = ConcurrentHashMap.newKeySet();
+  private final UnwrittenRows unwritten = new UnwrittenRows();
+
+  /** Held while unwritten rows go to RocksDB, so that they reach it in their order. */
+  private final Object writing = new Object();
+
   private @Nullable RocksDB db;
 
   /** Opens the store in a folder of its own, with what it held before or empty. */
@@ -162,39 +171,83 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public byte @Nullable [] get(Table table, byte[] key) {
-    return use(db -> db.get(handle(table), key));
+    Write latest = unwritten.find(table, key);
+    if (latest == null) {
+      return use(db -> db.get(handle(table), key));
+    }
+    return latest instanceof Put put ? put.value() : null;
   }
 
   @Override
   public void scan(Table table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
-    use(db -> RocksDbFiles.scan(db, handle(table), from, until, visitor));
+    use(
+        db -> {
+          if (unwritten.hasAny(table, from, until)) {
+            catchUp(db);
+          }
+          return RocksDbFiles.scan(db, handle(table), from, until, visitor);
+        });
   }
 
   @Override
   public void write(Batch batch) {
     use(
         db -> {
-          try (WriteBatch atomic = new WriteBatch()) {
-            for (Write write : batch.writes()) {
-              if (write instanceof Put put) {
-                atomic.put(handle(put.table()), put.key(), put.value());
-
-              } else if (write instanceof Delete delete) {
-                atomic.delete(handle(delete.table()), delete.key());
-              } else if (write instanceof DeleteRange range) {
-                atomic.deleteRange(handle(range.table()), range.from(), range.until());
-              }
-            }
-            db.write(writeOptions, atomic);
-            return true;
+          if (deletesRange(batch)) {
+            // An unwritten row would hide what this batch does to it.
+            catchUp(db);
+            writeAll(db, List.of(batch.writes()));
+          } else if (unwritten.add(batch)) {
+            catchUp(db);
           }
+          return true;
         });
+  }
+
+  private static boolean deletesRange(Batch batch) {
+    for (Write write : batch.writes()) {
+      if (write instanceof DeleteRange) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private void catchUp(RocksDB db) throws RocksDBException {
+    synchronized (writing) {
+      writeAll(db, unwritten.handOver());
+      unwritten.onWritten();
+    }
+  }
+
+  private void writeAll(RocksDB db, List<Collection<Write>> parts) throws RocksDBException {
+    if (!parts.isEmpty()) {
+      try (WriteBatch atomic = new WriteBatch()) {
+        for (Collection<Write> writes : parts) {
+          add(writes, atomic);
+        }
+        db.write(writeOptions, atomic);
+      }
+    }
+  }
+
+  private void add(Collection<Write> writes, WriteBatch atomic) throws RocksDBException {
+    for (Write write : writes) {
+      if (write instanceof Put put) {
+        atomic.put(handle(put.table()), put.key(), put.value());
+      } else if (write instanceof Delete delete) {
+        atomic.delete(handle(delete.table()), delete.key());
+      } else if (write instanceof DeleteRange range) {
+        atomic.deleteRange(handle(range.table()), range.from(), range.until());
+      }
+    }
   }
 
   /** The tables as they are now, whatever is written later. */
   public Frozen freeze() {
     return use(
         db -> {
+          catchUp(db);
           Frozen view = new Frozen(db.getSnapshot());
           frozen.add(view);
           return view;
@@ -259,6 +312,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public synchronized long saveSnapshot(Path target) {
     return use(
         db -> {
+          catchUp(db);
           Path fresh = folder.resolve("checkpoint");
           long lastEntry = checkpoint(db, fresh);
           for (Path file : Folders.list(fresh)) {
@@ -405,6 +459,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   }
 
   private void closeDatabase() {
+    unwritten.clear();
     frozen.forEach(Frozen::close);
     handles.forEach(ColumnFamilyHandle::close);
     handles.clear();
@@ -418,9 +473,15 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   public void close() {
     lock.writeLock().lock();
     try {
+      if (db != null) {
+        catchUp(db);
+      }
+    } catch (RocksDBException failure) {
+      // As after a crash, the log brings those batches again.
+      LOG.warn("The alert store has not kept its latest writes: {}", failure.getMessage());
+    } finally {
       closeDatabase();
       resources.forEach(RocksObject::close);
-    } finally {
       lock.writeLock().unlock();
     }
   }

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -67,6 +68,71 @@ class RocksDbStoreTest {
         assertThat(rows(store, table, key - 9, key + 9))
             .isEqualTo(rows(model, table, key - 9, key + 9));
       }
+    }
+  }
+
+  /** Few scans come between these writes, so most of them wait on the heap. */
+  @Test
+  void everyReaderSeesTheWritesThatRocksDbHasYetToGet() throws IOException {
+    Random random = new Random(2);
+    KeyValueStore model = new InMemoryStore();
+    for (int run = 0; run < 4; run++) {
+      try (RocksDbStore store = open("a", run > 0)) {
+        for (int step = 0; step < 3000; step++) {
+          Table table = Table.values()[random.nextInt(2)];
+          long key = random.nextInt(-20, 20);
+          assertThat(store.get(table, Rows.of(key))).isEqualTo(model.get(table, Rows.of(key)));
+          if (step % 500 == 250) {
+            try (RocksDbStore.Frozen view = store.freeze()) {
+              assertThat(rows(view, table, -30, 30)).isEqualTo(rows(model, table, -30, 30));
+            }
+          } else if (random.nextInt(50) == 0) {
+            assertThat(rows(store, table, key, key + 1))
+                .isEqualTo(rows(model, table, key, key + 1));
+          }
+          Batch batch = new Batch();
+          batch.put(table, Rows.of(key), Rows.of(new byte[step % 100 == 0 ? 1 << 20 : 0], step));
+          batch.delete(table, Rows.of(key + random.nextInt(5)));
+          if (random.nextInt(200) == 0) {
+            batch.deleteRange(table, Rows.of(key - 5), Rows.of(key + random.nextInt(2)));
+          }
+          model.write(batch);
+          store.write(batch);
+        }
+      }
+    }
+  }
+
+  @Test
+  void aLoadedSnapshotAlsoReplacesTheLatestWrites() throws IOException {
+    try (RocksDbStore store = open("a", false)) {
+      putInEveryTable(store, 1);
+      Path snapshot = Files.createDirectory(folder.resolve("snapshot"));
+      store.saveSnapshot(snapshot);
+      putInEveryTable(store, 2);
+      store.loadSnapshot(snapshot);
+      assertThat(store.get(Table.STATE, Rows.of(0))).isEqualTo(Rows.of(1));
+    }
+  }
+
+  @Test
+  void noLookupGoesBackInTimeWhileAnotherThreadWrites() throws IOException {
+    try (RocksDbStore store = open("a", false)) {
+      putInEveryTable(store, 0);
+      CompletableFuture<?> writer =
+          CompletableFuture.runAsync(
+              () -> LongStream.rangeClosed(1, 50_000).forEach(it -> putInEveryTable(store, it)));
+      for (long last = 0; !writer.isDone(); ) {
+        for (Table table : Table.values()) {
+          long value =
+              table == Table.MARKS
+                  ? rows(store, table, 0, 1).get(1)
+                  : Rows.number(store.get(table, Rows.of(0)), 1);
+          assertThat(value).isGreaterThanOrEqualTo(last);
+          last = value;
+        }
+      }
+      writer.join();
     }
   }
 
