@@ -1,5 +1,7 @@
 package dev.insitu.site;
 
+import dev.insitu.protocol.catalog.LaneCompiler;
+import dev.insitu.protocol.catalog.SharedRules;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
@@ -49,6 +51,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +89,7 @@ public final class Site {
   private PagedLog idPages = new PagedLog(new HeapPages());
   private IdLimits idLimits = IdLimits.USUAL;
   private SortedStore archived = new HeapStore();
+  private Supplier<LaneCompiler> compilers = LaneCompiler::new;
   private WorkLimits limits = WorkLimits.USUAL;
   private volatile Topology topology;
 
@@ -263,6 +267,11 @@ public final class Site {
     archived = store;
   }
 
+  /** For a process with many sites. Call it before the first entry. */
+  public void share(SharedRules rules) {
+    compilers = rules::newCompiler;
+  }
+
   public SiteLists lists() {
     return lists;
   }
@@ -370,6 +379,7 @@ public final class Site {
               store -> new SavedIds(store, idPages, archived, idLimits),
               lists,
               archived,
+              compilers.get(),
               start);
       state.indexer().setBudget(indexBudgetBytes);
       state.setLimits(limits);

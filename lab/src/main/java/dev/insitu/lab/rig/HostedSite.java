@@ -3,6 +3,7 @@ package dev.insitu.lab.rig;
 import dev.insitu.host.clock.MachineClocks;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.lab.traffic.Traffic;
+import dev.insitu.protocol.catalog.SharedRules;
 import dev.insitu.protocol.clock.ClusterClock;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
@@ -31,13 +32,15 @@ import java.util.function.Supplier;
 /**
  * A site of one member, with a real core, clock and links. Its log is not replicated or stored: an
  * entry is applied in the thread's next turn. Other sites share that thread. It sends the console
- * no figures, since working those out for 400 sites would take a core.
+ * no figures, since working those out for 400 sites would take a core. The sites of a process share
+ * their compiled rules.
  */
 final class HostedSite implements Network {
   private static final long NEWEST_PAGES_BYTES = 2 << 20;
   private static final long INDEX_BYTES = 32 << 20;
 
   private static final Executor BACKTEST_THREAD = BacktestWorker.newThread();
+  private static final SharedRules RULES = new SharedRules();
 
   private final NodeConfig config;
   private final Executor thread;
@@ -73,6 +76,7 @@ final class HostedSite implements Network {
             pages,
             this,
             LateMoves.of(this::append, thread, () -> behindMs));
+    site.share(RULES);
     site.limitIndexes(INDEX_BYTES);
     site.onLeadership(true);
     backtests =

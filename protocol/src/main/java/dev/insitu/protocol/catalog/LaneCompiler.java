@@ -2,6 +2,7 @@ package dev.insitu.protocol.catalog;
 
 import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.probability.predicates.CompiledSize;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 
 /**
  * Compiles the lanes of one catalog after another. A rule's text is compiled only once, whichever
@@ -23,8 +25,22 @@ public final class LaneCompiler {
   /** Parsing so many characters takes about as long as compiling one test. */
   private static final int CHARACTERS_A_TEST = 16;
 
+  private final BiFunction<LaneSpec.Member, List<Schema>, LaneRule> parser;
   private volatile Map<Integer, Lane> lanes = Map.of();
   private boolean complete = true;
+
+  public LaneCompiler() {
+    this(LaneCompiler::parse);
+  }
+
+  /** The function may give any member that has the same text. */
+  LaneCompiler(BiFunction<LaneSpec.Member, List<Schema>, LaneRule> parser) {
+    this.parser = parser;
+  }
+
+  static LaneRule parse(LaneSpec.Member member, List<Schema> streams) {
+    return new LaneRule(member, Script.parseRule(member.text(), streams));
+  }
 
   /** The catalog's lanes by id. One that has not changed is the same object as before. */
   public Map<Integer, Lane> compile(Message.Catalog catalog) {
@@ -47,8 +63,9 @@ public final class LaneCompiler {
     long tests = 0;
     for (LaneSpec.Member member : fresh) {
       if (tests < PORTION_TESTS && !byText.containsKey(member.text())) {
-        Rule rule = Script.parseRule(member.text(), catalog.streams());
-        byText.put(member.text(), new LaneRule(member, rule));
+        LaneRule parsed = parser.apply(member, catalog.streams());
+        byText.put(member.text(), parsed);
+        Rule rule = parsed.rule();
         tests +=
             Math.max(CompiledSize.tests(rule.body()), member.text().length() / CHARACTERS_A_TEST);
       }

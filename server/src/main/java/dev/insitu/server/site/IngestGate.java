@@ -127,8 +127,6 @@ final class IngestGate {
           source, "memory_is_full", "this member's memory is full until some events expire");
     }
     LoadEstimate estimate = site.estimate(batch, encodedBytes);
-    String rule =
-        estimate.costliestRule().map(name -> "; the costliest rule is " + name).orElse("");
     int parts = AdmissionControl.partsNeeded(estimate.load());
     if (parts > 1) {
       int mostEvents = Math.max(1, batch.events().size() / (2 * parts));
@@ -136,7 +134,7 @@ final class IngestGate {
               source,
               "batch_is_too_costly",
               "this batch is too much work to alert on in time: send at most %d such events at once%s"
-                  .formatted(mostEvents, rule))
+                  .formatted(mostEvents, blame(estimate)))
           .with("max_events", mostEvents);
     }
     Verdict verdict = site.admission().admit(source, estimate.load());
@@ -145,13 +143,18 @@ final class IngestGate {
           source,
           verdict.name().toLowerCase(Locale.ROOT),
           verdict == Verdict.FILTER_IS_BUSY
-              ? "this source sends more than the site can filter in time, or keep in memory" + rule
+              ? "this source sends more than the site can filter in time, or keep in memory"
+                  + blame(estimate)
               : "this source sends more suspicious events than the coordinators can take in time");
     }
-    measuredRules.addAll(estimate.unitsByRule().keySet());
-    estimate
-        .unitsByRule()
-        .forEach((name, units) -> ruleSeconds.labelValues(name).inc(units / UNITS_PER_SECOND));
+    for (LoadEstimate.Part part : estimate.parts()) {
+      measuredRules.add(part.rule());
+      ruleSeconds.labelValues(part.rule()).inc(part.units() / UNITS_PER_SECOND);
+    }
+  }
+
+  private static String blame(LoadEstimate estimate) {
+    return estimate.costliestRule().map(name -> "; the costliest rule is " + name).orElse("");
   }
 
   /** The log gets the 1st, 2nd, 4th and 8th refusal and so on, and then every 1,024th. */

@@ -3,6 +3,7 @@ package dev.insitu.site.admission;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.rules.Event;
+import dev.insitu.site.filter.EventWeigher;
 import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
@@ -60,10 +61,12 @@ public final class CostlyRuleDetector {
       if (event != null && lane.hasKey(event) && lane.plan() == Plan.ADAPTIVE) {
         String key = lane.keyOf(event);
         KeyHistory history = cache.find(key);
+        boolean isOrdinary = RuleState.isOrdinary(event);
+        EventWeigher.Weights weights = cache.weightsOf(seq);
         for (RuleState rule : cache.rules()) {
-          units.merge(rule, LoadEstimator.unitsOf(rule, event), Long::sum);
+          units.merge(rule, LoadEstimator.unitsOf(rule, event, isOrdinary), Long::sum);
           boolean pushed =
-              LoadEstimator.isLikelyPushed(lane, rule, history, event, state.closedMs());
+              LoadEstimator.isLikelyPushed(lane, rule, history, event, weights, state.closedMs());
           boolean counts =
               pushed && !cache.floods().isFlooding(key) && pushedKeys.add(Map.entry(rule, key));
           pushes.merge(rule, counts ? 1L : 0, Long::sum);

@@ -8,17 +8,18 @@ import dev.insitu.protocol.catalog.Selection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.site.WorkSlice;
+import dev.insitu.site.filter.EventWeigher;
 import dev.insitu.site.lane.FloodingKeys;
 import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.SiteState;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
-import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +71,7 @@ public final class LoadEstimator {
     int rules = lanes.stream().mapToInt(cache -> cache.rules().size()).sum();
     int spacing = Math.max(EVENTS_PER_SAMPLE, rules / TESTS_FOR_SAMPLES);
     int wanted = Math.min(LARGEST_SAMPLE, (events.size() + spacing - 1) / spacing);
-    Map<String, Long> unitsByRule = new TreeMap<>();
+    long[] unitsByRule = new long[rules];
     Map<LaneKey, Integer> pushesByKey = new HashMap<>();
     int eventsPerSample = events.size() / Math.max(1, wanted);
     long units = 0;
@@ -81,12 +82,14 @@ public final class LoadEstimator {
       Event event = preview.apply(events.get(random.nextInt(events.size())));
       units += EVENT_UNITS + WorkSlice.widthUnits(event);
       boolean isPushed = false;
+      int firstRule = 0;
       for (LaneCache cache : lanes) {
         Event row = cache.lane().stream().rowOf(batch.stream().name(), event);
         units +=
-            addUnits(cache, row, unitsByRule)
+            addUnits(cache, row, unitsByRule, firstRule)
                 + keyUnits(cache.lane(), row)
                 + archiveUnits(cache.lane(), row);
+        firstRule += cache.rules().size();
         claimed += countsClaims && isLikelyClaimed(cache, row, state.closedMs()) ? 1 : 0;
         isPushed =
             isPushed
@@ -98,12 +101,11 @@ public final class LoadEstimator {
     double scale = (double) events.size() / Math.max(1, sampled);
     double pushesEach =
         Math.max(1, encodedBytes / BYTES_PER_PUSH / Math.max(EVENTS_PER_SAMPLE, events.size()));
-    unitsByRule.replaceAll((rule, part) -> Math.round(scale * part));
     return new LoadEstimate(
         new Load(
             Math.round(scale * units),
             Math.round(scale * (pushed * pushesEach + claimed / CLAIMS_PER_PUSH))),
-        unitsByRule);
+        partsOf(lanes, unitsByRule, scale));
   }
 
   private static long archiveUnits(Lane lane, Event event) {
@@ -119,25 +121,48 @@ public final class LoadEstimator {
         : 0;
   }
 
-  private static long addUnits(LaneCache cache, Event event, Map<String, Long> unitsByRule) {
+  /** Adds each rule's units to an array, in which the lane's rules begin at a given place. */
+  private static long addUnits(LaneCache cache, Event event, long[] unitsByRule, int firstRule) {
+    boolean isOrdinary = RuleState.isOrdinary(event);
     long units = 0;
+    int place = firstRule;
     for (RuleState state : cache.rules()) {
-      long part = unitsOf(state, event);
-      if (part > 0) {
-        unitsByRule.merge(state.rule.rule().name(), part, Long::sum);
-        units += part;
-      }
+      long part = unitsOf(state, event, isOrdinary);
+      unitsByRule[place++] += part;
+      units += part;
     }
     return units;
   }
 
-  /** The filter's work that the event's source is charged for under one rule. */
-  static long unitsOf(RuleState state, Event event) {
-    if (event.time() >= state.rule.untilMs() || state.postpones(event)) {
+  private static List<LoadEstimate.Part> partsOf(
+      List<LaneCache> lanes, long[] unitsByRule, double scale) {
+    List<LoadEstimate.Part> parts = new ArrayList<>(unitsByRule.length);
+    int place = 0;
+    for (LaneCache cache : lanes) {
+      for (RuleState state : cache.rules()) {
+        long units = unitsByRule[place++];
+        if (units > 0) {
+          parts.add(new LoadEstimate.Part(state.name, Math.round(scale * units)));
+        }
+      }
+    }
+    return parts;
+  }
+
+  /**
+   * The filter's work that the event's source is charged for under one rule.
+   *
+   * @param isOrdinary what {@link RuleState#isOrdinary} says of the event
+   */
+  static long unitsOf(RuleState state, Event event, boolean isOrdinary) {
+    if (event.time() >= state.rule.untilMs()) {
       return 0;
     }
-    long units = state.rule.units(event);
-    return units > RuleState.COSTLY_UNITS ? TESTS_PER_EVENT * units : units;
+    long units = isOrdinary ? state.ordinaryUnits : state.rule.units(event);
+    if (units <= RuleState.COSTLY_UNITS) {
+      return units;
+    }
+    return state.postpones(event) ? 0 : TESTS_PER_EVENT * units;
   }
 
   /**
@@ -170,8 +195,9 @@ public final class LoadEstimator {
       return false;
     }
     KeyHistory history = cache.find(cache.lane().keyOf(event));
+    EventWeigher.Weights weights = cache.weigher().weightsOfOne();
     for (RuleState rule : cache.rules()) {
-      if (isLikelyPushed(cache.lane(), rule, history, event, nowMs)) {
+      if (isLikelyPushed(cache.lane(), rule, history, event, weights, nowMs)) {
         return true;
       }
     }
@@ -183,14 +209,22 @@ public final class LoadEstimator {
    * is not counted, as it gives way before a source does.
    */
   static boolean isLikelyPushed(
-      Lane lane, RuleState state, @Nullable KeyHistory history, Event event, long nowMs) {
+      Lane lane,
+      RuleState state,
+      @Nullable KeyHistory history,
+      Event event,
+      EventWeigher.Weights weights,
+      long nowMs) {
     LaneRule rule = state.rule;
+    double claimed = WeightLevel.weight(Lane.STANDARD_CLAIM);
     return !rule.mayLag(nowMs)
         && !state.watermark().lags()
-        && rule.isRelevant(event)
+        && weights.isRelevant(state, event)
         && (history == null || !FloodingKeys.isFree(history.terms, rule, event.time()))
         && (lane.plan() == Plan.CENTRAL
-            || !rule.countsSites() && rule.weight(event) > WeightLevel.weight(Lane.STANDARD_CLAIM)
+            || weights.bound(state, event) > claimed
+                && !rule.countsSites()
+                && rule.weight(event) > claimed
             || history != null
                 && history.terms.of(rule.id()).limit().at(event.time()) == WeightLevel.NONE);
   }

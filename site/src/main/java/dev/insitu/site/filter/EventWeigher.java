@@ -38,6 +38,7 @@ public final class EventWeigher {
   private final int[] conditionOf;
   private final int[] subjectOf;
   private final double[] scaleOf;
+  private final double[] mostOf;
 
   private final int[] nameOf;
 
@@ -61,6 +62,7 @@ public final class EventWeigher {
     conditionOf = new int[rules.size()];
     subjectOf = new int[slots];
     scaleOf = new double[slots];
+    mostOf = new double[slots];
     Map<Object, Integer> conditionNumbers = new HashMap<>();
     Map<Object, Integer> subjectNumbers = new HashMap<>();
     for (int position = 0; position < rules.size(); position++) {
@@ -89,6 +91,7 @@ public final class EventWeigher {
         nameOf[state.firstSlot + i] =
             names.computeIfAbsent(filter.subject(), unused -> known == null ? nextName++ : known);
         scaleOf[state.firstSlot + i] = state.rule.share(i) / filter.budget();
+        mostOf[state.firstSlot + i] = state.mostWeight[i];
       }
     }
     tested = new long[conditions.size()];
@@ -227,54 +230,87 @@ public final class EventWeigher {
     return sums;
   }
 
-  /** The weights of a few events, each worked out when the first rule asks for it. */
-  final class Few {
-    private final List<SavedEvent> events;
+  /** Nothing is worked out until it is asked for. */
+  public Weights weightsOfOne() {
+    return new Weights();
+  }
 
-    // Sets of the events, by condition and by subject.
-    private final int[] tried = new int[tested.length];
-    private final int[] holding = new int[tested.length];
-    private final int[] known = new int[weights.length];
-
-    private final double[] bySubject;
-
-    Few(List<SavedEvent> events) {
-      this.events = events;
-      this.bySubject = new double[weights.length * events.size()];
+  /** Begins with all that has been worked out for a row of the block in hand. */
+  public Weights weightsOf(int row) {
+    Weights known = new Weights();
+    for (int condition = 0; condition < tested.length; condition++) {
+      known.outcomes[condition] =
+          (byte) ((tested[condition] >>> row & 1) + (passed[condition] >>> row & 1));
     }
-
-    /** Those of a set of the events that pass the rule's tests, whenever they are dated. */
-    int passing(RuleState rule, int some) {
-      int condition = conditionOfSubject.getInt(subjectOf[rule.firstSlot]);
-      for (int left = some & ~tried[condition]; left != 0; left &= left - 1) {
-        Event event = events.get(Integer.numberOfTrailingZeros(left)).event();
-        if (conditions.get(condition).evaluator().isRelevant(event)) {
-          holding[condition] |= Integer.lowestOneBit(left);
-        }
+    for (int subject = 0; subject < weighed.length; subject++) {
+      if ((weighed[subject] >>> row & 1) != 0) {
+        known.bySubject[subject] = weights[subject][row];
       }
-      tried[condition] |= some;
-      return holding[condition] & some;
+    }
+    return known;
+  }
+
+  /** Rules with the same number have the same tests. All are under {@link #conditions}. */
+  public int conditionOf(RuleState rule) {
+    return conditionOfSubject.getInt(subjectOf[rule.firstSlot]);
+  }
+
+  public int conditions() {
+    return tested.length;
+  }
+
+  /** The most that all events of this site can weigh under the filter in this slot. */
+  double most(int slot) {
+    return mostOf[slot];
+  }
+
+  /**
+   * The tests and weights of one event that has a key, each worked out when the first rule asks for
+   * it. Every call must be given that event.
+   */
+  public final class Weights {
+    private static final byte UNTESTED = 0;
+    private static final byte FAILS = 1;
+    private static final byte PASSES = 2;
+
+    private final byte[] outcomes = new byte[tested.length];
+
+    /** Negative until it is known. */
+    private final double[] bySubject = new double[weights.length];
+
+    private Weights() {
+      Arrays.fill(bySubject, -1);
     }
 
-    /** No less than a set of the events weigh together, which must be {@link #passing}. */
-    double weight(RuleState rule, int some) {
+    /** Whether the event passes these tests, whenever it is dated. */
+    public boolean passes(int condition, Event event) {
+      if (outcomes[condition] == UNTESTED) {
+        outcomes[condition] =
+            conditions.get(condition).evaluator().isRelevant(event) ? PASSES : FAILS;
+      }
+      return outcomes[condition] == PASSES;
+    }
+
+    /** No less than the event weighs under the filter in a slot, whose tests it must pass. */
+    double bound(int slot, Event event) {
+      int subject = subjectOf[slot];
+      if (bySubject[subject] < 0) {
+        bySubject[subject] = subjects.get(subject).weight(event);
+      }
+      return bySubject[subject] * scaleOf[slot] * (1 + 1e-9);
+    }
+
+    /** As {@link LaneRule#isRelevant}. */
+    public boolean isRelevant(RuleState rule, Event event) {
+      return rule.rule.reads(event.time()) && passes(conditionOf(rule), event);
+    }
+
+    /** No less than {@link LaneRule#weight(Event)}, for a relevant event. */
+    public double bound(RuleState rule, Event event) {
       double most = 0;
       for (int slot = rule.firstSlot; slot < rule.endSlot(); slot++) {
-        int subject = subjectOf[slot];
-        double sum = 0;
-        for (int left = some; left != 0; left &= left - 1) {
-          int place = Integer.numberOfTrailingZeros(left);
-          if ((known[subject] >>> place & 1) == 0) {
-            known[subject] |= 1 << place;
-            bySubject[subject * events.size() + place] =
-                subjects.get(subject).weight(events.get(place).event());
-          }
-          sum += bySubject[subject * events.size() + place];
-        }
-        sum *= scaleOf[slot] * (1 + 1e-9);
-        double cap = rule.mostWeight[slot - rule.firstSlot];
-        sum = sum < cap ? sum : cap;
-        most = sum > most ? sum : most;
+        double own = bound(slot, event);
+        most = own > most ? own : most;
       }
       return most;
     }

@@ -6,11 +6,11 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Statement;
+import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.index.KeyIndex;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.store.SavedEvent;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -27,19 +27,22 @@ final class FirstClaim {
       LaneCache cache,
       List<RuleFilter> rules,
       FilterStrategy together,
-      String key,
-      LongList seqs,
+      KeyEvents events,
       long nowMs,
       List<Note> notes) {
-    if (cache.lane().plan() != Plan.ADAPTIVE || cache.find(key) != null) {
+    if (cache.lane().plan() != Plan.ADAPTIVE || events.history() != null) {
       return false;
     }
-    List<SavedEvent> fresh = cache.read(seqs);
+    String key = events.key();
+    List<SavedEvent> fresh = events.fresh();
     long firstMs = Time.MAX_TIME;
     for (SavedEvent saved : fresh) {
       firstMs = Math.min(firstMs, saved.event().time());
     }
     KeyIndex.Weight around = cache.index().weightAround(key, firstMs);
+    if (around.total() > WeightLevel.weight(Lane.STANDARD_CLAIM)) {
+      return false;
+    }
 
     List<RuleFilter> claimants = new ArrayList<>(2);
     boolean light = true;

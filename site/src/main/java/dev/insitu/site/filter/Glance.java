@@ -1,9 +1,9 @@
 package dev.insitu.site.filter;
 
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.rules.Event;
 import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.lane.LaneCache;
-import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.store.SavedEvent;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -16,20 +16,28 @@ import org.jspecify.annotations.Nullable;
  * them for the same reason as another.
  */
 final class Glance {
-  private static final int MOST_EVENTS = Integer.SIZE - 2;
+  private static final int MOST_EVENTS = 30;
 
-  private final List<SavedEvent> events;
-  private final EventWeigher.Few weights;
+  private final EventWeigher weigher;
 
-  /** The set of the new ones. */
+  // In time order.
+  private final Event[] events;
+  private final EventWeigher.Weights[] weights;
+
+  /** The set of the places of the new ones. */
   private final int fresh;
 
   /** The time of the earliest of those. */
   final long firstMs;
 
-  private Glance(List<SavedEvent> events, EventWeigher weigher, int fresh, long firstMs) {
-    this.events = events;
-    this.weights = weigher.new Few(events);
+  private Glance(LaneCache cache, List<SavedEvent> all, int fresh, long firstMs) {
+    this.weigher = cache.weigher();
+    this.events = new Event[all.size()];
+    this.weights = new EventWeigher.Weights[all.size()];
+    for (int place = 0; place < events.length; place++) {
+      events[place] = all.get(place).event();
+      weights[place] = cache.weightsOf(all.get(place).seq());
+    }
     this.fresh = fresh;
     this.firstMs = firstMs;
   }
@@ -52,21 +60,38 @@ final class Glance {
       }
     }
     return events.size() <= MOST_EVENTS && Integer.bitCount(fresh) == news.size()
-        ? new Glance(events, cache.weigher(), fresh, firstMs)
+        ? new Glance(cache, events, fresh, firstMs)
         : null;
   }
 
   /** False only if no new event counts for the rule. */
-  boolean isNewsTo(RuleState rule) {
-    return weights.passing(rule, fresh) != 0;
+  boolean isNewsTo(RuleOutline rule) {
+    for (int left = fresh; left != 0; left &= left - 1) {
+      int place = Integer.numberOfTrailingZeros(left);
+      if (weights[place].passes(rule.condition(), events[place])) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** No less than any window weighs that holds a new event, with the events that were pushed. */
-  double bound(RuleState rule) {
-    int first = 0;
-    while (events.get(first).event().time() <= firstMs - rule.withinMs) {
-      first++;
+  double bound(RuleOutline rule) {
+    double most = 0;
+    for (int slot = rule.firstSlot(); slot < rule.endSlot(); slot++) {
+      double sum = 0;
+      for (int place = events.length - 1;
+          place >= 0 && events[place].time() > firstMs - rule.withinMs();
+          place--) {
+        if (weights[place].passes(rule.condition(), events[place])) {
+          sum += weights[place].bound(slot, events[place]);
+        }
+      }
+      // Math.min and Math.max are several times slower on doubles, as they mind NaN and -0.0.
+      double cap = weigher.most(slot);
+      sum = sum < cap ? sum : cap;
+      most = sum > most ? sum : most;
     }
-    return weights.weight(rule, weights.passing(rule, (1 << events.size()) - (1 << first)));
+    return most;
   }
 }

@@ -16,7 +16,6 @@ import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.log.Note;
 import dev.insitu.site.restate.Restater;
 import dev.insitu.site.store.SavedEvent;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -70,7 +69,7 @@ public final class KeyFilter {
    * The rules that had no claim and needed one, and whether an allowance would have spared them
    * all.
    */
-  private final List<RuleFilter> claimants = new ArrayList<>(0);
+  private final ArrayList<RuleFilter> claimants = new ArrayList<>(0);
 
   /** For each rule, unlimited over the window ends that hold an event which was deferred. */
   private final Map<RuleFilter, Steps> deferred = new HashMap<>(0);
@@ -85,13 +84,18 @@ public final class KeyFilter {
   private KeyIndex.@Nullable Weight around;
 
   public KeyFilter(LaneCache cache, List<RuleFilter> rules, String key, long nowMs) {
+    this(cache, rules, new KeyEvents(cache, key, nowMs), nowMs);
+  }
+
+  KeyFilter(LaneCache cache, List<RuleFilter> rules, KeyEvents events, long nowMs) {
+    String key = events.key();
     this.cache = cache;
     this.lane = cache.lane();
     this.rules = rules;
     this.nowMs = nowMs;
-    KeyHistory found = cache.find(key);
+    KeyHistory found = events.history();
     this.history = found == null ? new KeyHistory(key, Time.MIN_TIME) : found;
-    this.events = new KeyEvents(cache, key, nowMs);
+    this.events = events;
     this.pushes = new Pushes(cache, history, events);
     this.terms = history.terms;
     this.room = cache.floods().room(key);
@@ -153,68 +157,96 @@ public final class KeyFilter {
 
   /** Mends every violation, and adds the outcome to a report: the events first, then the terms. */
   public void finish(List<Note> notes) {
-    LongList unchecked = cache.unchecked().get(history.key);
-    List<SavedEvent> fresh = unchecked == null ? List.of() : cache.read(unchecked);
-    Glance glance =
-        rules.size() > 1 && !fresh.isEmpty() && !lane.isLong()
-            ? Glance.at(cache, events, fresh)
-            : null;
-    for (RuleFilter rule : rules) {
-      long fromMs =
-          recheckFromMs.isEmpty() ? Time.MAX_TIME : recheckFromMs.getOrDefault(rule, Time.MAX_TIME);
-      if (!fresh.isEmpty() && rule.keepUp() && (glance == null || !fitsAtAGlance(rule, glance))) {
-        fromMs = Math.min(fromMs, admit(rule, fresh));
+    finish(notes, null);
+  }
+
+  /** The same, and quicker for a key with new events if it is given the outlines of all rules. */
+  void finish(List<Note> notes, RuleOutline @Nullable [] outlines) {
+    List<SavedEvent> fresh = events.fresh();
+    Glance glance = outlines != null && !fresh.isEmpty() ? Glance.at(cache, events, fresh) : null;
+    for (int position = 0; position < rules.size(); position++) {
+      boolean hasNews =
+          outlines != null && glance != null
+              ? outlines[position].keepUp() && !fitsAtAGlance(outlines[position], glance)
+              : !fresh.isEmpty() && rules.get(position).keepUp();
+      if (hasNews || !recheckFromMs.isEmpty() || !deferred.isEmpty()) {
+        mend(rules.get(position), fresh, hasNews);
       }
-      if (fromMs < Time.MAX_TIME && isFree(rule, fromMs, cache.index().newestMs())) {
-        fromMs = Time.MAX_TIME;
-      }
-      if (fromMs < Time.MAX_TIME
-          && !recheckFromMs.containsKey(rule)
-          && events.isGiant(rule.state(), fromMs)) {
-        fresh.stream()
-            .filter(
-                saved ->
-                    saved.countsFor(rule.rule()) && !pushes.isKnownTo(rule.rule(), saved.seq()))
-            .forEach(saved -> push(rule, saved));
-      } else if (fromMs < Time.MAX_TIME) {
-        enforce(
-            rule,
-            Math.max(
-                fromMs,
-                nowMs - Time.KEPT_MS - cache.lane().graceMs(nowMs) - rule.rule().withinMs()));
-      }
-      liftDeferred(rule);
     }
     // Only now, since a claim that a later rule has made counts for the earlier ones too.
-    for (RuleFilter rule : rules) {
-      if (!fresh.isEmpty() && rule.foreseesPulls()) {
-        tightenUnasked(rule, fresh);
+    if (!fresh.isEmpty() && mayHover()) {
+      for (RuleFilter rule : rules) {
+        if (rule.foreseesPulls()) {
+          tightenUnasked(rule, fresh);
+        }
       }
     }
 
     if (takenBack != null) {
       sayTakenBack(takenBack.fromMs(), takenBack.untilMs());
     }
-    claimants.forEach(rule -> rule.chargeClaim(1.0 / claimants.size(), light));
+    double part = 1.0 / claimants.size();
+    claimants.forEach(rule -> rule.chargeClaim(part, light));
     pushes.addTo(notes, rules);
     said.forEach(statement -> notes.add(new Note.Said(statement)));
   }
 
+  private void mend(RuleFilter rule, List<SavedEvent> fresh, boolean hasNews) {
+    long fromMs = recheckFromMs.getOrDefault(rule, Time.MAX_TIME);
+    if (hasNews) {
+      fromMs = Math.min(fromMs, admit(rule, fresh));
+    }
+    if (fromMs < Time.MAX_TIME && isFree(rule, fromMs, cache.index().newestMs())) {
+      fromMs = Time.MAX_TIME;
+    }
+    if (fromMs < Time.MAX_TIME
+        && !recheckFromMs.containsKey(rule)
+        && events.isGiant(rule.state(), fromMs)) {
+      fresh.stream()
+          .filter(
+              saved -> saved.countsFor(rule.rule()) && !pushes.isKnownTo(rule.rule(), saved.seq()))
+          .forEach(saved -> push(rule, saved));
+    } else if (fromMs < Time.MAX_TIME) {
+      enforce(
+          rule,
+          Math.max(
+              fromMs, nowMs - Time.KEPT_MS - cache.lane().graceMs(nowMs) - rule.rule().withinMs()));
+    }
+    liftDeferred(rule);
+  }
+
   /** Whether the new events fit the rule's ceiling, after what the rules before it have said. */
-  private boolean fitsAtAGlance(RuleFilter rule, Glance glance) {
-    if (!glance.isNewsTo(rule.state())) {
+  private boolean fitsAtAGlance(RuleOutline outline, Glance glance) {
+    if (!glance.isNewsTo(outline)) {
       return true;
     }
-    int lowest = LaneCache.lowestCeiling(rule.state(), rule.allowance(), terms, glance.firstMs);
-    if (lowest == WeightLevel.NONE || rule.pushesAll() || rule.rule().isNearHit(terms)) {
+    RuleFilter rule = outline.rule();
+    long firstMs = glance.firstMs;
+    boolean isPlain = terms.own().isEmpty();
+    int lowest =
+        isPlain
+            ? Math.max(terms.shared().lowestFrom(firstMs), outline.lowestAllowanceFrom(firstMs))
+            : LaneCache.lowestCeiling(rule.state(), rule.allowance(), terms, firstMs);
+    if (lowest == WeightLevel.NONE
+        || outline.pushesAll()
+        || !isPlain && rule.rule().isNearHit(terms)) {
       return false;
     }
-    double bound = glance.bound(rule.state());
+    double bound = glance.bound(outline);
     if (bound > WeightLevel.weight(lowest)) {
       return false;
     }
-    shareClaim(rule, glance.firstMs, bound);
+    if (!claimants.isEmpty()
+        && bound > WeightLevel.weight(outline.allowanceAt(firstMs))
+        && wasUnclaimed(rule, firstMs)) {
+      addClaimant(rule, bound <= outline.shareWeight());
+    }
     return true;
+  }
+
+  /** False only if nothing of the key is pushed, nor was lately under any rule's window. */
+  private boolean mayHover() {
+    return !pushes.isEmpty() || history.newestSentMs > nowMs - Hovering.WINDOWS * lane.withinMs();
   }
 
   private boolean isHovering(RuleFilter rule) {
@@ -405,17 +437,31 @@ public final class KeyFilter {
    */
   private void shareClaim(RuleFilter rule, long timeMs, double weight) {
     if (!claimants.isEmpty()
-        && history.terms.of(rule.id()).claimed().at(timeMs) == WeightLevel.NONE
+        && wasUnclaimed(rule, timeMs)
         && weight > WeightLevel.weight(rule.allowance().at(timeMs))) {
       addClaimant(rule, weight);
     }
   }
 
+  /** Whether the rule had no claim at this instant before this report. */
+  private boolean wasUnclaimed(RuleFilter rule, long timeMs) {
+    Terms before = history.terms;
+    return (before.own().isEmpty() ? before.shared() : before.of(rule.id()).claimed()).at(timeMs)
+        == WeightLevel.NONE;
+  }
+
   private void addClaimant(RuleFilter rule, double weight) {
-    if (claimants.isEmpty() || claimants.get(claimants.size() - 1) != rule) {
+    addClaimant(rule, weight <= WeightLevel.weight(rule.share()));
+  }
+
+  private void addClaimant(RuleFilter rule, boolean isLight) {
+    if (claimants.isEmpty()) {
+      claimants.ensureCapacity(rules.size());
+      claimants.add(rule);
+    } else if (claimants.get(claimants.size() - 1) != rule) {
       claimants.add(rule);
     }
-    light &= weight <= WeightLevel.weight(rule.share());
+    light &= isLight;
   }
 
   private int ceilingAt(RuleFilter rule, long timeMs) {

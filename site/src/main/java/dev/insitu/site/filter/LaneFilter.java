@@ -11,6 +11,7 @@ import dev.insitu.site.admission.AdmissionControl;
 import dev.insitu.site.catchup.CatchUpReport;
 import dev.insitu.site.catchup.Rescanner;
 import dev.insitu.site.catchup.RuleThrottle;
+import dev.insitu.site.index.KeyEvents;
 import dev.insitu.site.lane.KeyHistory;
 import dev.insitu.site.lane.LaneCache;
 import dev.insitu.site.lane.RuleState;
@@ -33,6 +34,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs the filter of one lane for the site's leader, and writes that lane's part of each report.
@@ -71,6 +73,10 @@ public final class LaneFilter {
   private Recurrence recurrence = new Recurrence();
   private List<RuleState> known = List.of();
   private List<RuleFilter> enforced = List.of();
+
+  /** Of those rules, made for each report that has a key to glance at. */
+  private RuleOutline @Nullable [] outlines;
+
   private long accounted;
   private boolean oldestsTurn;
 
@@ -139,6 +145,7 @@ public final class LaneFilter {
     withdraw(rescans);
 
     List<Note> notes = new ArrayList<>();
+    outlines = null;
     spentUnits -= checks.spent();
     filterNewEvents(checks, notes);
     spentUnits += checks.spent();
@@ -197,14 +204,16 @@ public final class LaneFilter {
     }
     for (; doubted.hasNext() && !checks.isOver(); filtered++) {
       Map.Entry<String, LongList> next = doubted.next();
-      if (!keys.containsKey(next.getKey())
-          && FirstClaim.make(
-              cache, enforced, together, next.getKey(), next.getValue(), state.closedMs(), notes)) {
-        checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + next.getValue().size()));
-        continue;
+      KeyFilter key = keys.remove(next.getKey());
+      if (key == null) {
+        KeyEvents events = new KeyEvents(cache, next.getKey(), state.closedMs());
+        if (FirstClaim.make(cache, enforced, together, events, state.closedMs(), notes)) {
+          checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + next.getValue().size()));
+          continue;
+        }
+        key = new KeyFilter(cache, enforced, events, state.closedMs());
       }
-      KeyFilter key = filterOf(next.getKey());
-      keys.remove(key.history().key);
+      admission.noteReportingStep();
       finish(key, notes);
       checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + key.events().size()));
       checks.charge(key.events().seekUnits());
@@ -212,7 +221,13 @@ public final class LaneFilter {
   }
 
   private void finish(KeyFilter key, List<Note> notes) {
-    key.finish(notes);
+    if (outlines == null
+        && enforced.size() > 1
+        && !cache.lane().isLong()
+        && !key.events().fresh().isEmpty()) {
+      outlines = RuleOutline.ofAll(enforced, cache.weigher(), state.closedMs());
+    }
+    key.finish(notes, outlines);
     admission.noteReportingStep();
     if (key.claimedLightly()) {
       together.recordLightClaim();

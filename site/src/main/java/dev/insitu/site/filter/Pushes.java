@@ -2,6 +2,7 @@ package dev.insitu.site.filter;
 
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.message.Projection;
+import dev.insitu.rules.Event;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.probability.patterns.PatternEvidence;
 import dev.insitu.site.index.KeyEvents;
@@ -211,12 +212,21 @@ public final class Pushes {
     KeyHistory.Sent before = history.sent(seq);
     Projection columns = before == null ? push.columns() : before.columns().and(push.columns());
     double weight = 0;
+    Event event = push.saved().event();
+    EventWeigher.Weights weights = cache.weightsOf(seq);
     for (RuleFilter other : rules) {
       LaneRule rule = other.rule();
-      if (!other.state().postpones(push.saved().event()) && rule.isRelevant(push.saved().event())) {
-        double own = rule.countsSites() ? 0 : rule.weight(push.saved().event());
-        columns = before != null || own >= NOTABLE ? columns.and(rule.columns()) : columns;
-        weight = push.columns().covers(rule.columns()) ? Math.max(weight, own) : weight;
+      if (other.state().postpones(event) || !weights.isRelevant(other.state(), event)) {
+        continue;
+      }
+      // Few rules need more than a bound, which they share.
+      double bound = weights.bound(other.state(), event);
+      if (!columns.covers(rule.columns())
+          && (before != null || bound >= NOTABLE && ownWeight(rule, event) >= NOTABLE)) {
+        columns = columns.and(rule.columns());
+      }
+      if (bound > weight && push.columns().covers(rule.columns())) {
+        weight = Math.max(weight, ownWeight(rule, event));
       }
     }
     // A key's first heavy events are often a fraud's. Later ones are asked for again if they
@@ -236,5 +246,9 @@ public final class Pushes {
             exhibit ? cache.lane().allColumns().and(columns) : columns, push.saved().event()),
         before == null ? null : before.columns(),
         push.cause());
+  }
+
+  private static double ownWeight(LaneRule rule, Event event) {
+    return rule.countsSites() ? 0 : rule.weight(event);
   }
 }

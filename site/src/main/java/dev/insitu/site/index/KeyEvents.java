@@ -49,6 +49,7 @@ public final class KeyEvents {
   /** All that had to be read for those, in time order. */
   private List<SavedEvent> decoded = List.of();
 
+  private @Nullable List<SavedEvent> fresh;
   private long excessBytes;
   private long decodedFromSeq = Long.MAX_VALUE;
   private @Nullable KeyLoad load;
@@ -63,6 +64,7 @@ public final class KeyEvents {
   // What the index shows of the key from some instant on. All rules ask, and most need no more.
   private long countedFromMs = Time.MAX_TIME;
   private int counted;
+  private LongList countedSeqs = LongList.of();
   private boolean countedAreTooLarge;
   private @Nullable SavedEvent sample;
 
@@ -73,6 +75,24 @@ public final class KeyEvents {
     this.history = cache.find(key);
     this.load = history == null ? null : history.load;
     this.readOften = load != null && load.isReadOften();
+  }
+
+  public String key() {
+    return key;
+  }
+
+  /** Null unless the key had one before this report. */
+  public @Nullable KeyHistory history() {
+    return history;
+  }
+
+  /** The new events that the filter has yet to see. */
+  public List<SavedEvent> fresh() {
+    if (fresh == null) {
+      LongList seqs = cache.unchecked().get(key);
+      fresh = seqs == null ? List.of() : cache.read(seqs);
+    }
+    return fresh;
   }
 
   /** Whether the key had been read only a few events ago. */
@@ -121,6 +141,7 @@ public final class KeyEvents {
       LongList seqs = cache.index().newest(key, fromMs, GiantKey.TOO_MANY_EVENTS);
       countedFromMs = fromMs;
       counted = seqs.size();
+      countedSeqs = counted <= MOST_WITHOUT_LOAD ? seqs : LongList.of();
       countedAreTooLarge = counted < GiantKey.TOO_MANY_EVENTS && GiantKey.areTooLarge(cache, seqs);
       sample = GiantKey.sample(cache, seqs);
     }
@@ -133,8 +154,7 @@ public final class KeyEvents {
       // Beside a backlog, most of a late lane's events in a range of numbers are far too early.
       boolean isByTime = cache.lane().isLate();
       if (isByTime || fromSeq < decodedFromSeq) {
-        List<SavedEvent> earlier =
-            isByTime ? cache.readFrom(key, fromMs) : cache.read(key, fromSeq, decodedFromSeq);
+        List<SavedEvent> earlier = isByTime ? cache.readFrom(key, fromMs) : read(fromMs, fromSeq);
         excessBytes = isByTime ? 0 : excessBytes;
         for (SavedEvent saved : earlier) {
           excessBytes += cache.store().excessBytesOf(saved.seq());
@@ -149,6 +169,36 @@ public final class KeyEvents {
       readFromMs = fromMs;
     }
     return events;
+  }
+
+  /**
+   * Those from a number on that have not been decoded, in that order. A key with few events needs
+   * no second search of the index, and most often has only the new ones.
+   */
+  private List<SavedEvent> read(long fromMs, long fromSeq) {
+    if (fromMs < countedFromMs || counted > MOST_WITHOUT_LOAD || cache.lane().isLong()) {
+      return cache.read(key, fromSeq, decodedFromSeq);
+    }
+    List<SavedEvent> found = new ArrayList<>(counted);
+    for (int i = counted - 1; i >= 0; i--) {
+      long seq = countedSeqs.getLong(i);
+      SavedEvent saved = seq >= fromSeq && seq < decodedFromSeq ? ownEvent(seq) : null;
+      if (saved != null) {
+        found.add(saved);
+      }
+    }
+    return found;
+  }
+
+  /** Null if it has expired, or is another key's. */
+  private @Nullable SavedEvent ownEvent(long seq) {
+    for (SavedEvent saved : fresh == null ? List.<SavedEvent>of() : fresh) {
+      if (saved.seq() == seq) {
+        return saved;
+      }
+    }
+    SavedEvent saved = cache.read(seq);
+    return saved != null && key.equals(cache.lane().keyOf(saved.event())) ? saved : null;
   }
 
   /** What the windows that end from this instant on hold, of events that the rule does not know. */

@@ -64,6 +64,7 @@ final class BlockScreen {
     long doubted = doubt(block, loaded | withOwnTerms);
     for (int row = first(doubted); row < MOST_ROWS; row = next(doubted, row)) {
       cache.markUnchecked(keys.text(row), block.seq(row));
+      cache.keepWeights(block.seq(row), row);
     }
     return counted;
   }

@@ -30,6 +30,8 @@ import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.RecentEvents;
 import dev.insitu.site.store.SavedBlock;
 import dev.insitu.site.store.SavedEvent;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -59,6 +61,12 @@ public final class LaneCache {
   /** Events with more columns are held without those that no rule of the lane reads. */
   private static final int FEW_COLUMNS = 32;
 
+  /** Under fewer different tests, an event is weighed again as quickly as its weights are kept. */
+  private static final int MANY_CONDITIONS = 4;
+
+  /** The kept weights of the new events take about a megabyte at most. */
+  private static final int MOST_KEPT_WEIGHTS = 1 << 17;
+
   private final SiteState site;
   private final LaneEvents store;
   private final EventIndex index;
@@ -66,6 +74,10 @@ public final class LaneCache {
   private final Histories histories;
   private final FloodingKeys floods;
   private final Map<String, LongList> unchecked = new LinkedHashMap<>();
+
+  /** By their numbers, what the screen has worked out for some of those events. */
+  private final Long2ObjectMap<EventWeigher.Weights> screened = new Long2ObjectOpenHashMap<>(0);
+
   private List<RuleState> ruleList = List.of();
 
   /** It has all that have yet to be opened. */
@@ -173,6 +185,7 @@ public final class LaneCache {
       histories.forgetLoads();
     }
     weigher = new EventWeigher(ruleList, slots, weigher);
+    screened.clear();
     index.update(later);
     ruleList.forEach(
         state -> state.weighedFromSeq = Math.max(state.weighedFromSeq, index.firstSeq()));
@@ -421,6 +434,19 @@ public final class LaneCache {
     unchecked.computeIfAbsent(key, unused -> new LongArrayList(2)).add(seq);
   }
 
+  /** Spares the filter the work that has been done for a row of the weigher's block. */
+  void keepWeights(long seq, int row) {
+    if (weigher.conditions() >= MANY_CONDITIONS && screened.size() * slots < MOST_KEPT_WEIGHTS) {
+      screened.put(seq, weigher.weightsOf(row));
+    }
+  }
+
+  /** The weights of the event with this number, as far as they are known. */
+  public EventWeigher.Weights weightsOf(long seq) {
+    EventWeigher.Weights known = screened.get(seq);
+    return known != null ? known : weigher.weightsOfOne();
+  }
+
   /**
    * Notes that a report has accounted for all events. A follower then measures the keys that were
    * in doubt, as its leader did, so that it has few to read if it takes over.
@@ -451,6 +477,7 @@ public final class LaneCache {
       }
     }
     unchecked.clear();
+    screened.clear();
     filtered = false;
   }
 

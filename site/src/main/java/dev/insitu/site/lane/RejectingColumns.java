@@ -11,7 +11,9 @@ import dev.insitu.rules.ListTest;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.site.filter.EventWeigher;
 import dev.insitu.site.log.SiteState;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.BooleanSupplier;
@@ -65,7 +67,7 @@ final class RejectingColumns {
     // What it takes along may be the key of further rules, whose windows it would then hold.
     for (Projection before = null; !all.known.equals(before); ) {
       before = all.known;
-      site.lanes().forEach(cache -> all.addFor(cache.lane()));
+      site.lanes().forEach(all::addFor);
     }
     if (given.covers(all.known)) {
       return sent;
@@ -77,22 +79,39 @@ final class RejectingColumns {
     return sent.and(new Projection(added));
   }
 
-  private void addFor(Lane lane) {
+  private void addFor(LaneCache cache) {
+    Lane lane = cache.lane();
     Schema rows = lane.stream();
     if (lane.plan() == Plan.CENTRAL || !rows.reads(stream.name())) {
       return;
     }
     Event row = rows.rowOf(stream.name(), event);
     Projection inRow = known.inRowOf(rows, stream.name());
-    if (inRow.covers(new Projection(lane.key().columns())) && lane.hasKey(row)) {
-      for (LaneRule rule : lane.members()) {
-        if (rule.reads(row.time()) && !inRow.covers(rule.columns())) {
-          Projection more = rejecting(rule, rows, row);
-          if (!known.covers(more)) {
-            known = known.and(more);
-            inRow = known.inRowOf(rows, stream.name());
-          }
-        }
+    if (!inRow.covers(new Projection(lane.key().columns())) || !lane.hasKey(row)) {
+      return;
+    }
+    EventWeigher.Weights tests = cache.weigher().weightsOfOne();
+    boolean isOrdinary = RuleState.isOrdinary(row);
+    // By condition, the columns of the last rule that added nothing to those that are known now.
+    Projection[] inVain = new Projection[cache.weigher().conditions()];
+    for (RuleState state : cache.rules()) {
+      LaneRule rule = state.rule;
+      int condition = cache.weigher().conditionOf(state);
+      if (!rule.reads(row.time())
+          || inRow.covers(rule.columns())
+          || rule.columns().equals(inVain[condition])
+          || isOrdinary
+              && state.ordinaryUnits <= RuleState.COSTLY_UNITS
+              && tests.passes(condition, row)) {
+        continue;
+      }
+      Projection more = rejecting(rule, rows, row);
+      if (known.covers(more)) {
+        inVain[condition] = rule.columns();
+      } else {
+        known = known.and(more);
+        inRow = known.inRowOf(rows, stream.name());
+        Arrays.fill(inVain, null);
       }
     }
   }

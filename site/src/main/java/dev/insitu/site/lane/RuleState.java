@@ -11,6 +11,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.RuleWatermark;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Event;
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Value;
 import dev.insitu.site.store.SavedBlock;
 import java.util.Arrays;
@@ -37,6 +38,7 @@ public final class RuleState {
 
   public final double mostOfAnyFilter;
   public final long withinMs;
+  public final String name;
 
   /** What testing an event takes that has no choices and no long texts. */
   public final long ordinaryUnits;
@@ -58,6 +60,7 @@ public final class RuleState {
   RuleState(LaneRule rule) {
     this.rule = rule;
     this.withinMs = rule.withinMs();
+    this.name = rule.rule().name();
     int columns = rule.rule().stream().columns().size();
     this.ordinaryUnits = rule.units(new Event(0, "", Collections.nCopies(columns, Value.ABSENT)));
     this.mostWeight =
@@ -65,6 +68,18 @@ public final class RuleState {
             .mapToDouble(filter -> rule.filters().get(filter).mostAtOneSite() * rule.share(filter))
             .toArray();
     this.mostOfAnyFilter = Arrays.stream(mostWeight).max().orElseThrow();
+  }
+
+  /** Whether it has no choices and no long texts, and so takes each rule its ordinary units. */
+  public static boolean isOrdinary(Event event) {
+    for (Value value : event.values()) {
+      if (value instanceof Value.Choice
+          || value instanceof Value.Text text
+              && text.text().length() >= Expressions.PRICED_CHARACTERS) {
+        return false;
+      }
+    }
+    return true;
   }
 
   /** The slot after its last. */

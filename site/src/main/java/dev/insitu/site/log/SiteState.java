@@ -85,7 +85,7 @@ public final class SiteState {
   private final Indexer indexer;
   private final Bequests bequests;
   private final Map<Integer, LaneCache> lanes = new TreeMap<>();
-  private final LaneCompiler compiler = new LaneCompiler();
+  private final LaneCompiler compiler;
   private final Map<String, Long> bookmarks;
   private WorkLimits limits = WorkLimits.USUAL;
   private ReportBuffer backlog;
@@ -123,7 +123,9 @@ public final class SiteState {
       Function<EventStore, SavedIds> newIds,
       SiteLists lists,
       SortedStore archived,
+      LaneCompiler compiler,
       Entry.Checkpoint start) {
+    this.compiler = compiler;
     this.lists = lists;
     this.floodLimits = floodLimits;
     this.tape = tape;
