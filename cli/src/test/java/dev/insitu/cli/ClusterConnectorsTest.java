@@ -1,5 +1,6 @@
 package dev.insitu.cli;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -149,10 +151,19 @@ class ClusterConnectorsTest {
         .hasSameTextualContentAs(Path.of(nodes("site").get(1).data(), "connectors"));
     cluster.processes().heal("s0");
 
+    int posted = inherited.accepted.size();
     restart(nodes("coordinator"), true);
     TestCluster.await(() -> cluster.attempt("connectors", "list").out().contains("kafka-source"));
-    assertThat(cluster.run("restore", root.resolve("backup")).err())
-        .contains("put them again: copy, desk", "deleted any of them, do so again: webhook");
+    TestCluster.await(() -> cluster.attempt("connectors", "list").out().contains("kafka-alerts"));
+    assertThat(cluster.run("restore", root.resolve("backup")).err()).doesNotContain("connector");
+    TestCluster.await(() -> broker.read("alerts").size() > 6);
+    assertThat(broker.read("alerts")).hasSizeGreaterThan(6);
+    assertThat(inherited.accepted).as("the file's webhook stays deleted").hasSize(posted);
+    assertThat(Files.readAllLines(Path.of(nodes("site").get(1).data(), "connector-deposits")))
+        .map(line -> new String(Base64.getDecoder().decode(line.split(" ", 2)[1]), ISO_8859_1))
+        .singleElement()
+        .asString()
+        .doesNotContain(SECRET, Receiver.TOKEN);
     cluster.run("connectors", "delete", "calls");
     Thread.sleep(3_000);
     produce("h");

@@ -7,6 +7,7 @@ import dev.insitu.protocol.cluster.Topology;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
 import java.security.Signature;
@@ -20,6 +21,8 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import java.util.zip.CRC32C;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,6 +86,17 @@ public final class CoordinatorSignatures {
           + base64.encodeToString(signature.sign());
     } catch (GeneralSecurityException unsupported) {
       throw new IllegalStateException("this Java can't sign with the node's key", unsupported);
+    }
+  }
+
+  /** 32 bytes that only the holder of this key can work out, and that tell nothing of it. */
+  public byte[] secretFor(String purpose) {
+    try {
+      Mac derivation = Mac.getInstance("HmacSHA256");
+      derivation.init(new SecretKeySpec(key.getEncoded(), derivation.getAlgorithm()));
+      return derivation.doFinal(purpose.getBytes(StandardCharsets.UTF_8));
+    } catch (GeneralSecurityException unsupported) {
+      throw new IllegalStateException("this Java lacks HMAC", unsupported);
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.insitu.server.connect;
 
+import com.google.protobuf.ByteString;
 import dev.insitu.alertlog.AlertLogStateMachine;
 import dev.insitu.alertlog.change.ConnectorRows;
 import dev.insitu.api.http.FeatureGate;
@@ -14,11 +15,14 @@ import dev.insitu.connectors.KafkaSink;
 import dev.insitu.connectors.Webhook;
 import dev.insitu.host.config.ConnectorSettings;
 import dev.insitu.host.config.KafkaSettings;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ChangeOutcome;
 import dev.insitu.protocol.proto.CommandBody;
+import dev.insitu.protocol.proto.ConnectorDeposit;
 import dev.insitu.protocol.proto.SiteConnectors;
 import dev.insitu.protocol.proto.StoredConnector;
 import dev.insitu.rules.Schema;
@@ -27,6 +31,7 @@ import dev.insitu.server.change.ChangeService;
 import dev.insitu.server.change.ChangeTry;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeRuntime;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -38,6 +43,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -53,8 +59,10 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
   private final Function<String, Webhook.Progress> progress;
   private final NodeConnectors own;
   private final SourceSender sources;
+  private final Depositor deposits;
   private final CoreThread thread;
   private final Semaphore room = new Semaphore(4_096);
+  private volatile boolean areHeld = true;
   private OptionalLong warnedLossMs = OptionalLong.empty();
   private CompletableFuture<?> offering = CompletableFuture.completedFuture(true);
 
@@ -75,6 +83,7 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
     own = new NodeConnectors(runtime, this::make);
     thread = runtime.newThread("connectors");
     sources = new SourceSender(runtime, state, this::logNews, thread);
+    deposits = new Depositor(new DepositorsNode());
   }
 
   public void start() {
@@ -106,18 +115,43 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
     if (!runtime.log().isCaughtUp() || !runtime.clock().isSet()) {
       return;
     }
-    own.follow(state.connectors().all().stream().filter(row -> row.getSite().isEmpty()).toList());
+    own.follow(ownRows());
+    if (areDeposited()) {
+      deposits.poll(runtime.monotonicMs());
+    }
+    areHeld = !state.isFounded() || (areDeposited() && awaitsDeposits());
     if (isKept()) {
       sources.poll();
       if (offering.isDone() && !newsAmong(own.offers()).isEmpty()) {
         offering = logNews(own.offers());
-      } else if (offering.isDone()) {
+      } else if (offering.isDone() && !areDeposited()) {
         warnOfOlderSettings();
       }
     }
   }
 
-  /** Only the log has these connectors, so after a loss nothing can tell what they last were. */
+  private List<StoredConnector> ownRows() {
+    return state.connectors().all().stream().filter(row -> row.getSite().isEmpty()).toList();
+  }
+
+  /** Until a site has answered, an emptied log looks like a new one. */
+  private boolean awaitsDeposits() {
+    long nowMs = runtime.nowMs();
+    return deposits.isAwaited(
+        state.awaitsSiteSinceMs().isPresent() ? nowMs : state.lossFoundMs().orElse(Time.MIN_TIME),
+        nowMs);
+  }
+
+  /** Whether the sites may yet bring later settings. Any thread may ask. */
+  public boolean areHeld() {
+    return areHeld;
+  }
+
+  private boolean areDeposited() {
+    return state.catalog().level().allows(FeatureLevel.V17);
+  }
+
+  /** Below level 17 only the log has them, so after a loss nothing can tell what they last were. */
   private void warnOfOlderSettings() {
     OptionalLong lossMs = state.lossFoundMs();
     if (lossMs.equals(warnedLossMs)) {
@@ -149,8 +183,12 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
 
   /** Completes once this node has applied them. */
   private CompletableFuture<?> logNews(List<StoredConnector> offers) {
+    return log(newsAmong(offers));
+  }
+
+  private CompletableFuture<?> log(List<StoredConnector> offers) {
     List<Command> entry =
-        newsAmong(offers).stream()
+        offers.stream()
             .<Command>map(
                 row ->
                     new Command.Envelope(CommandBody.newBuilder().setOfferConnector(row).build()))
@@ -165,11 +203,20 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
 
   /** Any thread may call it. What is dropped will be repeated. */
   public void receive(String member, SiteConnectors theirs) {
+    take(() -> sources.receive(member, theirs));
+  }
+
+  /** The same. */
+  public void receive(String member, ConnectorDeposit deposit) {
+    take(() -> deposits.receive(member, deposit.getSealed(), runtime.monotonicMs()));
+  }
+
+  private void take(Runnable message) {
     if (runtime.log().isCaughtUp() && runtime.clock().isSet() && isKept() && room.tryAcquire()) {
       thread.execute(
           () -> {
             room.release();
-            sources.receive(member, theirs);
+            message.run();
           });
     }
   }
@@ -306,5 +353,44 @@ public final class ConnectorService implements ConnectorsApi, AutoCloseable {
   @Override
   public void close() {
     thread.close();
+  }
+
+  private final class DepositorsNode implements Depositor.Coordinator {
+    private @Nullable Topology sorted;
+    private List<Topology.Group> sites = List.of();
+
+    @Override
+    public List<Topology.Group> sites() {
+      Topology topology = runtime.topology();
+      if (!topology.equals(sorted)) {
+        Set<String> peers = Set.copyOf(topology.peersOf(runtime.config().name()));
+        sorted = topology;
+        sites =
+            topology.sites().stream()
+                .sorted(Comparator.comparing(site -> !peers.containsAll(site.members())))
+                .toList();
+      }
+      return sites;
+    }
+
+    @Override
+    public List<StoredConnector> rows() {
+      return ownRows();
+    }
+
+    @Override
+    public Seal seal() {
+      return new Seal(runtime.signatures().secretFor("Insitu connectors"));
+    }
+
+    @Override
+    public void send(String member, ByteString sealed) {
+      runtime.links().send(member, Depositor.messageOf(sealed));
+    }
+
+    @Override
+    public CompletableFuture<?> log(List<StoredConnector> offers) {
+      return ConnectorService.this.log(offers).thenRunAsync(() -> {}, thread);
+    }
   }
 }

@@ -2,23 +2,18 @@ package dev.insitu.server.connect;
 
 import dev.insitu.alertlog.change.ConnectorRows;
 import dev.insitu.connectors.Connector;
-import dev.insitu.host.DataFormat;
 import dev.insitu.host.config.KafkaSettings;
-import dev.insitu.host.config.Tokens;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.ConnectorDeposit;
 import dev.insitu.protocol.proto.MessageBody;
 import dev.insitu.protocol.proto.SiteConnectors;
 import dev.insitu.protocol.proto.StoredConnector;
 import dev.insitu.server.runtime.CoreThread;
 import dev.insitu.server.runtime.NodeRuntime;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -26,8 +21,6 @@ import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * A member's copy of its site's connectors. It lies in the data folder, so that any member can run
@@ -37,8 +30,6 @@ import org.slf4j.LoggerFactory;
  * its own.
  */
 public final class SiteSources implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(SiteSources.class);
-  private static final String FILE = "connectors";
   private static final long POLL_MS = 500;
   private static final long ASK_AGAIN_MS = 5_000;
 
@@ -46,6 +37,8 @@ public final class SiteSources implements AutoCloseable {
   private final Supplier<FeatureLevel> level;
   private final NodeConnectors connectors;
   private final CoreThread thread;
+  private final CheckedFile<SiteConnectors> file;
+  private final DepositKeeper deposits;
   private List<StoredConnector> rows;
   private List<StoredConnector> saved;
   private boolean isAnswered;
@@ -67,7 +60,9 @@ public final class SiteSources implements AutoCloseable {
         new NodeConnectors(
             runtime, (settings, row) -> maker.apply(settings.kafka().orElseThrow(), this::count));
     thread = runtime.newThread("connectors");
-    rows = read();
+    file = new CheckedFile<>(runtime.config().data(), "connectors", SiteConnectors.parser());
+    deposits = new DepositKeeper(runtime.config().data());
+    rows = file.read().map(SiteConnectors::getConnectorsList).orElse(List.of());
     saved = rows;
   }
 
@@ -151,6 +146,17 @@ public final class SiteSources implements AutoCloseable {
     }
   }
 
+  /** Any thread may call it. */
+  public void receive(String from, ConnectorDeposit deposit) {
+    if (runtime.topology().coordinators().contains(from)) {
+      thread.execute(
+          () ->
+              runtime
+                  .links()
+                  .send(from, Depositor.messageOf(deposits.exchange(from, deposit.getSealed()))));
+    }
+  }
+
   private void send(String coordinator, boolean isAnswer) {
     runtime
         .links()
@@ -167,36 +173,10 @@ public final class SiteSources implements AutoCloseable {
     return connectors.warning();
   }
 
-  private List<StoredConnector> read() {
-    Path file = runtime.config().data().resolve(FILE);
-    try {
-      String[] parts =
-          Files.exists(file) ? Files.readString(file).strip().split(" ", 2) : new String[0];
-      if (parts.length == 0) {
-        return List.of();
-      } else if (parts.length == 2 && parts[0].equals(Tokens.hexDigestOf(parts[1]))) {
-        return SiteConnectors.parseFrom(Base64.getDecoder().decode(parts[1])).getConnectorsList();
-      }
-    } catch (IOException unreadable) {
-      LOG.debug("{} can't be read", file, unreadable);
-    }
-    LOG.warn("{} is damaged, and the coordinators will replace it", file);
-    return List.of();
-  }
-
   private void save() {
-    if (saved.equals(rows)) {
-      return;
-    }
-    String text =
-        Base64.getEncoder()
-            .encodeToString(
-                SiteConnectors.newBuilder().addAllConnectors(rows).build().toByteArray());
-    try {
-      DataFormat.mark(runtime.config().data(), FILE, Tokens.hexDigestOf(text) + " " + text);
+    if (!saved.equals(rows)
+        && file.write(SiteConnectors.newBuilder().addAllConnectors(rows).build())) {
       saved = rows;
-    } catch (IOException failure) {
-      LOG.debug("A change of the connectors can't be saved yet", failure);
     }
   }
 

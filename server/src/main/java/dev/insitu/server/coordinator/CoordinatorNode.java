@@ -107,6 +107,11 @@ public final class CoordinatorNode implements Role {
   }
 
   @Override
+  public boolean holdsConnectors() {
+    return service.connectors().areHeld();
+  }
+
+  @Override
   public ReplicatedLog openLog() throws IOException {
     return logService.openLog(() -> coordinator.liveness().view().assignment().logVoter());
   }

@@ -167,6 +167,9 @@ final class CoordinatorService implements CoordinatorApi {
     } else if (message instanceof Message.Envelope envelope
         && envelope.body().hasSiteConnectors()) {
       connectors.receive(from, envelope.body().getSiteConnectors());
+    } else if (message instanceof Message.Envelope envelope
+        && envelope.body().hasConnectorDeposit()) {
+      connectors.receive(from, envelope.body().getConnectorDeposit());
     } else {
       return false;
     }

@@ -172,7 +172,11 @@ public final class NodeRuntime implements AutoCloseable {
       NativeCodecs.unpackInto(config.data().resolve("scratch-codecs"));
     }
     connectorRunner =
-        new ConnectorRunner(List.of(), this::leadsLog, this::nowMs, metrics.registry());
+        new ConnectorRunner(
+            List.of(),
+            () -> leadsLog() && !role.holdsConnectors(),
+            this::nowMs,
+            metrics.registry());
     role.startConnectors();
     InetSocketAddress address = config.listen().http().resolve();
     http =

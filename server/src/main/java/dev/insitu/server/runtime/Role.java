@@ -21,6 +21,11 @@ public interface Role {
   /** Begins to give {@link NodeRuntime#connectors} what it runs while it leads its log. */
   void startConnectors();
 
+  /** Whether those may have outdated settings, and so must rest. Any thread may ask. */
+  default boolean holdsConnectors() {
+    return false;
+  }
+
   /**
    * Sees each message first, on the links' thread, and returns whether it has taken it. Signs of
    * life go this way, so that they never wait behind other work.

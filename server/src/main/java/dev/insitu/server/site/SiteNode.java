@@ -361,6 +361,9 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
     } else if (message instanceof Message.Envelope envelope
         && envelope.body().hasSiteConnectors()) {
       sources.receive(from, envelope.body().getSiteConnectors());
+    } else if (message instanceof Message.Envelope envelope
+        && envelope.body().hasConnectorDeposit()) {
+      sources.receive(from, envelope.body().getConnectorDeposit());
     } else if (message instanceof Message.Envelope envelope && envelope.body().hasForcedVote()) {
       witnessThread.execute(() -> forcedVotes.confirm(from, envelope.body().getForcedVote()));
     } else if (message instanceof Message.Envelope envelope
