@@ -1,5 +1,6 @@
 package dev.insitu.coordinator.publish;
 
+import java.util.Iterator;
 import dev.insitu.alertlog.sent.Keying;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -209,6 +210,17 @@ public final class Outbox {
       awaited.add(part.logged);
     }
     return CompletableFuture.allOf(awaited.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Whether all that the key has here now would go along with its alert. */
+  public synchronized boolean goesWithAnAlert(String key) {
+    int room = ENTRY_BYTES;
+    for (Iterator<Part> own = partsOf(key).iterator(); own.hasNext(); room -= own.next().bytes) {
+      if (room <= 0) {
+        return false;
+      }
+    }
+    return true;
   }
 
   public synchronized boolean isLogged(Part part) {

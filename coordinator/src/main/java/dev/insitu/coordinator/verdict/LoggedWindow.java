@@ -42,7 +42,10 @@ public final class LoggedWindow {
     this.log = log;
   }
 
-  /** Logs the events that are {@link CountedParts#neededWith} a record. */
+  /**
+   * Logs the events that are {@link CountedParts#neededWith} a record. It refers only to blocks that
+   * reach the log no later than the record, since later ones would be lost with this owner.
+   */
   static void propose(
       Command.Alert record,
       @Nullable List<PushedEvent> events,
@@ -54,6 +57,7 @@ public final class LoggedWindow {
     }
     BlockReferences.Split split =
         environment.alertLog().catalog().level().allows(FeatureLevel.V15)
+                && environment.proposer().outbox().goesWithAnAlert(record.key())
             ? BlockReferences.split(
                 events, lane.lane(), member, environment.limits(), lane.context().nowMs())
             : new BlockReferences.Split(events, List.of());

@@ -1,5 +1,7 @@
 package dev.insitu.lab.promises.exactness;
 
+import dev.insitu.site.log.Batch;
+import dev.insitu.rules.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -272,6 +274,36 @@ class RevisionTest {
     double justOne = calls * premium * Math.pow(1 - premium, calls - 1);
     assertThat(stage.alerts().get(1).probability())
         .isCloseTo(1 - Math.pow(1 - premium, calls) - 0.1 * justOne, within(1e-9));
+  }
+
+  /** Only a few hundred events go along with an alert. The others would have followed it. */
+  @ParameterizedTest
+  @CsvSource({"200, 0.02", "600, 0.006", "1500, 0.003"})
+  void soItDoesIfTheLastOwnerWasLostJustAfterTheAlert(int calls, double premium) {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 QUIET 20 MINUTES;"), 1, Stage.NO_STANDBY);
+    stage.cut("s0");
+    stage.call("s0", 1, 0.9);
+    stage.pass(3_000);
+    List<Event> events =
+        IntStream.range(0, calls)
+            .mapToObj(call -> stage.batch("s1", List.of("+1"), premium + call * 1e-9, 2_000))
+            .map(batch -> batch.events().get(0))
+            .toList();
+    assertThat(stage.offer("", new Batch(stage.world.script.streams().get(0), null, 0, events)))
+        .isTrue();
+    for (int step = 0; step < 5_000 && stage.alerts().isEmpty(); step++) {
+      stage.pass(1);
+    }
+    stage.cut("s1");
+    stage.restartCoordinators();
+    stage.pass(10_000);
+
+    stage.heal("s0");
+    stage.pass(10_000);
+
+    assertThat(stage.alerts())
+        .extracting(Command.Alert::unheard)
+        .containsExactly(List.of("s0"), List.of());
   }
 
   @Test
