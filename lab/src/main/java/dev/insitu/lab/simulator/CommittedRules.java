@@ -12,6 +12,7 @@ import dev.insitu.protocol.message.Message;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
+import dev.insitu.rules.Shadow;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -69,25 +70,13 @@ final class CommittedRules {
         .streams()
         .forEach(stream -> latenesses.add(new Command.PutStream(stream, Time.MIN_TIME)));
     AlertLogStateMachine replayed = Casework.openLog(world.topology, new InMemoryStore());
-    List<List<Command>> unreplayed = new ArrayList<>();
+    List<Command.Published> published = new ArrayList<>();
+    replayed.records().onAppend(published::add);
     for (byte[] entry : world.alertLog.entries()) {
-      Command fence = null;
+      // What a command does depends on the others of its entry, and on that entry's index.
+      published.clear();
+      replayed.apply(replayed.appliedIndex() + 1, entry);
       for (Command command : CommandCodec.decode(entry)) {
-        // A fence holds only within its entry, and without it the replay would refuse alerts.
-        fence = command instanceof Command.Fence ? command : fence;
-        unreplayed.add(
-            fence != null && command instanceof Command.Alert
-                ? List.of(fence, command)
-                : List.of(command));
-        if (command instanceof Command.Refilter
-            || command instanceof Command.PutStream
-            || command instanceof Command.Recover
-            || command instanceof Command.PutRule
-            || command instanceof Command.ActivateRule
-            || command instanceof Command.DeleteRule) {
-          unreplayed.forEach(earlier -> replay(earlier, replayed));
-          unreplayed.clear();
-        }
         if (command instanceof Command.Refilter refilter) {
           noteFilterChange(refilter, replayed.catalog(), streams);
         } else if (command instanceof Command.PutStream put) {
@@ -102,6 +91,8 @@ final class CommittedRules {
           Rule rule = Script.parseRule(put.text(), streams, world.script.tables());
           int byTime = (int) (put.atMs() / MS_PER_VERSION);
           put(rule, put.atMs(), replayed.ruleSet().lastVersion(rule.name()) == byTime ? byTime : 1);
+        } else if (command instanceof Command.Alert alert) {
+          noteAlert(alert, published);
         } else {
           apply(command, streams);
         }
@@ -157,13 +148,16 @@ final class CommittedRules {
     }
   }
 
-  private void replay(List<Command> entry, AlertLogStateMachine replayed) {
-    long before = replayed.records().nextOffset();
-    replayed.apply(replayed.appliedIndex() + 1, CommandCodec.encode(entry));
-    if (entry.get(entry.size() - 1) instanceof Command.Alert alert
-        && replayed.records().nextOffset() > before) {
-      long shownMs = Math.min(alert.endMs(), alert.asOfMs() + Time.CLOCK_TOLERANCE_MS);
-      answeredMs.merge(alert.rule(), shownMs, Math::max);
+  private void noteAlert(Command.Alert proposed, List<Command.Published> published) {
+    if (!Shadow.isShadow(proposed.rule())
+        && published.stream()
+            .anyMatch(
+                it ->
+                    it instanceof Command.Alert alert
+                        && alert.id().equals(proposed.id())
+                        && alert.asOfMs() == proposed.asOfMs())) {
+      long shownMs = Math.min(proposed.endMs(), proposed.asOfMs() + Time.CLOCK_TOLERANCE_MS);
+      answeredMs.merge(proposed.rule(), shownMs, Math::max);
     }
   }
 
