@@ -489,6 +489,9 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An edit that dropped a list, or added `FROM NOW`, forgot a rule's history](edit-that-drops-a-list.md)
 - [A cut-off site used a list's entry after it had expired](expired-entry-at-a-cut-off-site.md)
 - [Two cuts with a short return between them gave a needless gap](short-returns-added-up.md)
+- [Alerts named a site that had come back during an outage](site-that-returned-unnoticed.md)
+- [An event with a long text held windows that it had no part in](naming-the-rules-that-reject.md)
+- [An alert referred to blocks that were lost with its owner](references-to-lost-blocks.md)
 - [After a long SETTLE, a cut of minutes turned a match into a gap](long-settle-and-a-short-cut.md)
 - [A member that had been frozen saved events at wrong times](frozen-member-misdated-a-batch.md)
 - [Open bugs in which a match expires before it can be judged](matches-that-expire.md)
@@ -648,4 +651,5 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [The ordeal found none of the testers' wrong alerts](ordeal-mixes-features.md)
 - [What the fixes since 6c9dd5b cost in bytes](cost-of-the-fixes.md)
 - [The checker let a slow site be named for an old rule](checker-excused-a-slow-site.md)
+- [The checker numbered a rule's version differently](checker-replayed-other-entries.md)
 - The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [rationed lookups](rationed-lookups.md), [a forecast of lookups that failed](forecast-of-lookups.md), [live keys during a load](live-keys-during-a-load.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).

@@ -129,6 +129,7 @@ public final class AlertLogStateMachine {
     rules = add(new CatalogHandler(maps, catalog, sites, heard, gaps));
     // It loads after the catalog, whose level it reads.
     add(sent);
+    add(sent.rejections);
     lists = add(new ListHandler(store, maps, catalog, rules, sites));
     actions = new Actions(store, maps, lists, RecoveryGate.forActions(this));
     checkpoints = add(new CheckpointHandler(maps, sites));

@@ -659,6 +659,9 @@ public final class Site {
       rollbacks.poll(state, nowMs);
     }
     leader.poll(state);
+    if (state != null) {
+      state.rejections().take().ifPresent(feeds::sendToAll);
+    }
     // A beat that is being reported goes first.
     if (state != null && state.reportedBeat() == state.closedBeat()) {
       state.indexer().reweigh();

@@ -93,6 +93,7 @@ public final class SentLog implements StateHandler {
   public final Overlaps overlaps;
   public final UnfetchedEvents unfetched;
   public final SentPages pages;
+  public final RejectionRows rejections;
   public final LeftOutSites leftOut = new LeftOutSites();
   private final UnreadKeys unread = new UnreadKeys(this);
   private final Format8Rows format8;
@@ -134,6 +135,7 @@ public final class SentLog implements StateHandler {
     this.pushedSlots = new PushedSlots(catalog);
     this.unfetched = new UnfetchedEvents(maps);
     this.pages = new SentPages(this, store);
+    this.rejections = new RejectionRows(store, maps, this::longestWindowMs);
     this.late = new LateKeyings(catalog);
     this.overlaps = new Overlaps(catalog);
     this.format8 = new Format8Rows(store, records, catalog, overlaps, this::noteWritten);

@@ -101,7 +101,8 @@ public final class AlertProposer implements Proposer {
         return bytesInFlight == 0 || queuedBytes >= ENTRY_BYTES;
       }
       return next != null
-          && !(next instanceof Command.Checkpoint || next instanceof Command.Settled);
+          && !(next instanceof Command.Checkpoint || next instanceof Command.Settled)
+          && !(next instanceof Command.Envelope envelope && envelope.body().hasRejections());
     }
   }
 

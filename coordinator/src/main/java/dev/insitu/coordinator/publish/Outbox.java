@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.publish;
 
-import java.util.Iterator;
 import dev.insitu.alertlog.sent.Keying;
 import dev.insitu.coordinator.state.KeyStateStore;
 import dev.insitu.coordinator.state.PushedEvent;
@@ -19,6 +18,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

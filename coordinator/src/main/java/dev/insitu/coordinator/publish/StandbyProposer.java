@@ -1,8 +1,10 @@
 package dev.insitu.coordinator.publish;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Command;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
  * held} instead, until the log is seen to have them.
  */
 public final class StandbyProposer implements Proposer {
+  /** A site that is well is heard again within a few round trips. */
+  private static final long DOUBT_MS = 5 * Timeouts.ROUND_TRIP_MS;
+
   private final AlertProposer real;
   private final AlertLogStateMachine alertLog;
   private final long mostHeldBytes;
@@ -25,6 +30,12 @@ public final class StandbyProposer implements Proposer {
   // The tickets of this beat and of the last.
   private List<AlertProposer.Ticket> recent = new ArrayList<>();
   private List<AlertProposer.Ticket> earlier = new ArrayList<>();
+
+  /** The sites that no alert may leave out before they have been asked again. */
+  private List<String> doubted = List.of();
+
+  private long doubtedUntilMs;
+  private final List<AlertProposer.Ticket> doubtful = new ArrayList<>();
 
   /** It begins switched on. */
   public StandbyProposer(AlertProposer real, AlertLogStateMachine alertLog, long mostHeldBytes) {
@@ -49,6 +60,23 @@ public final class StandbyProposer implements Proposer {
     }
   }
 
+  /** For a moment, an alert that leaves out one of these sites is lost too. */
+  public synchronized void doubt(List<String> sites, long nowMs) {
+    doubted = sites;
+    doubtedUntilMs = nowMs + DOUBT_MS;
+  }
+
+  /** The owners learn of those losses once all of the sites are heard, or their time is up. */
+  public synchronized void reviewDoubt(List<String> unheard, long nowMs) {
+    if (Math.abs(doubtedUntilMs - nowMs) > DOUBT_MS || nowMs >= doubtedUntilMs) {
+      doubted = List.of();
+    }
+    if (!doubtful.isEmpty() && Collections.disjoint(doubted, unheard)) {
+      doubtful.forEach(AlertProposer.Ticket::end);
+      doubtful.clear();
+    }
+  }
+
   /** Call it once a beat. */
   public void endBeat(long nowMs) {
     HeldParts parts = held;
@@ -64,25 +92,27 @@ public final class StandbyProposer implements Proposer {
     recent = new ArrayList<>();
   }
 
-  private synchronized AlertProposer.@Nullable Ticket takeIfStandingBy() {
-    if (held == null) {
+  private synchronized AlertProposer.@Nullable Ticket takeIfLost(Command command) {
+    boolean isDoubtful =
+        command instanceof Command.Alert alert && !Collections.disjoint(doubted, alert.unheard());
+    if (held == null && !isDoubtful) {
       return null;
     }
     AlertProposer.Ticket ticket = new AlertProposer.Ticket();
-    recent.add(ticket);
+    (held == null ? doubtful : recent).add(ticket);
     return ticket;
   }
 
   @Override
   public AlertProposer.Ticket propose(Command command) {
-    AlertProposer.Ticket lost = takeIfStandingBy();
+    AlertProposer.Ticket lost = takeIfLost(command);
     return lost != null ? lost : real.propose(command);
   }
 
   @Override
   public AlertProposer.Ticket propose(
       Command command, Supplier<Outbox.Shown> shown, Premises premises) {
-    AlertProposer.Ticket lost = takeIfStandingBy();
+    AlertProposer.Ticket lost = takeIfLost(command);
     return lost != null ? lost : real.propose(command, shown, premises);
   }
 

@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.sent;
 
 import dev.insitu.alertlog.sent.Keying;
+import dev.insitu.alertlog.sent.RejectionRows;
 import dev.insitu.alertlog.sent.SentIndex;
 import dev.insitu.alertlog.sent.SentIndex.StandIn;
 import dev.insitu.alertlog.sent.SentLog;
@@ -69,6 +70,7 @@ public final class KeyTrace {
   private final long firstBeat;
 
   private final Keying keying;
+  private final RejectionRows rejections;
   private final Object2IntOpenHashMap<SentIndex.Chunk> entriesRead = new Object2IntOpenHashMap<>(2);
   private final LongOpenHashSet sampledGrains = new LongOpenHashSet(0);
   private int units;
@@ -79,6 +81,7 @@ public final class KeyTrace {
     this.key = key;
     this.lane = lane;
     this.keying = keying;
+    this.rejections = log.rejections;
     log.format8()
         .forEachKnown(lane.id(), key, known -> keep(keying.sent(known.event(), known.columns())));
   }
@@ -211,6 +214,9 @@ public final class KeyTrace {
       }
       if (sent.columns().covers(rule.columns()) && !isDatedEarlier(sent)) {
         tested.add(markOf(sent.event(), key, rule));
+        continue;
+      }
+      if (rejections.rejects(rule.relevance(), SentLog.keepsLong(lane), sent)) {
         continue;
       }
       doubtfulBeats.merge(sent.event().site(), beat, Math::max);

@@ -43,8 +43,8 @@ public final class LoggedWindow {
   }
 
   /**
-   * Logs the events that are {@link CountedParts#neededWith} a record. It refers only to blocks that
-   * reach the log no later than the record, since later ones would be lost with this owner.
+   * Logs the events that are {@link CountedParts#neededWith} a record. It refers only to blocks
+   * that reach the log no later than the record, since later ones would be lost with this owner.
    */
   static void propose(
       Command.Alert record,

@@ -187,6 +187,7 @@ class SiteGatewayTest implements Network, SiteGateway.Owner {
         new CatalogBootstrap("c1", TOPOLOGY, script, Plan.ADAPTIVE, log, proposer),
         new IncarnationCheck(log, proposer),
         new ListSender(log, proposer),
+        new RejectionLogger(log, proposer),
         view(List.of("c0", "c1"), "c0"),
         this,
         new RelayFeed(

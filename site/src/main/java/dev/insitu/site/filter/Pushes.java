@@ -243,7 +243,7 @@ public final class Pushes {
         seq,
         exhibit,
         cache.withRejecting(
-            exhibit ? cache.lane().allColumns().and(columns) : columns, push.saved().event()),
+            exhibit ? cache.lane().allColumns().and(columns) : columns, push.saved()),
         before == null ? null : before.columns(),
         push.cause());
   }

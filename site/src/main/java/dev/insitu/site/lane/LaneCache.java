@@ -225,8 +225,9 @@ public final class LaneCache {
   }
 
   /** These columns of an event that is pushed, and its {@link RejectingColumns}. */
-  public Projection withRejecting(Projection columns, Event event) {
-    return RejectingColumns.addTo(columns, event, lane, site);
+  public Projection withRejecting(Projection columns, SavedEvent saved) {
+    return RejectingColumns.addTo(
+        columns, saved.event(), () -> store().publicSeq(saved.seq()), lane, site);
   }
 
   public List<RuleState> rules() {

@@ -3,6 +3,7 @@ package dev.insitu.site.lane;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
@@ -16,7 +17,12 @@ import dev.insitu.site.log.SiteState;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -24,6 +30,7 @@ import java.util.function.Predicate;
  * by the columns that it came with. So it takes along the values by which other rules reject it:
  * numbers and missing values if those will do, and else short texts and choices. The answers of
  * lists are such values too, and a rule on several streams reads the event as a row of its own.
+ * Where no such values will do, the site names the rule in its {@link NamedRejections}.
  */
 final class RejectingColumns {
   /** Each column that is tried costs a test of the event. */
@@ -45,19 +52,25 @@ final class RejectingColumns {
   private final SiteState site;
   private final Schema stream;
   private final Event event;
+  private final Projection given;
 
   /** Columns of the stream, like all that this class keeps. */
   private Projection known;
 
-  private RejectingColumns(SiteState site, Schema stream, Event event, Projection known) {
+  /** The digests of the rules that only other values would reject it for, by their windows. */
+  private final Map<Boolean, Set<Long>> namedByKeptLong = new TreeMap<>();
+
+  private RejectingColumns(SiteState site, Schema stream, Event event, Projection given) {
     this.site = site;
     this.stream = stream;
     this.event = event;
-    this.known = known;
+    this.given = given;
+    this.known = given;
   }
 
   /** Takes and returns columns of a row of the lane. */
-  static Projection addTo(Projection sent, Event row, Lane own, SiteState site) {
+  static Projection addTo(
+      Projection sent, Event row, LongSupplier publicSeq, Lane own, SiteState site) {
     Schema rows = own.stream();
     Join join = rows.join();
     Schema stream = join == null ? rows : join.sourceOf(row).orElseThrow();
@@ -67,8 +80,12 @@ final class RejectingColumns {
     // What it takes along may be the key of further rules, whose windows it would then hold.
     for (Projection before = null; !all.known.equals(before); ) {
       before = all.known;
+      all.namedByKeptLong.clear();
       site.lanes().forEach(all::addFor);
     }
+    all.namedByKeptLong.forEach(
+        (keptLong, rules) ->
+            site.rejections().add(List.copyOf(rules), keptLong, row.time(), publicSeq.getAsLong()));
     if (given.covers(all.known)) {
       return sent;
     }
@@ -105,7 +122,7 @@ final class RejectingColumns {
               && tests.passes(condition, row)) {
         continue;
       }
-      Projection more = rejecting(rule, rows, row);
+      Projection more = rejecting(rule, lane, row);
       if (known.covers(more)) {
         inVain[condition] = rule.columns();
       } else {
@@ -117,7 +134,8 @@ final class RejectingColumns {
   }
 
   /** There are none if the known ones reject it already, or if no others would. */
-  private Projection rejecting(LaneRule rule, Schema rows, Event row) {
+  private Projection rejecting(LaneRule rule, Lane lane, Event row) {
+    Schema rows = lane.stream();
     WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);
     BitSet more = new BitSet();
     Projection added = new Projection(more);
@@ -142,8 +160,26 @@ final class RejectingColumns {
         return added;
       }
     }
+    if (site.catalog().level().allows(FeatureLevel.V17)
+        && rejectsByOthers(rule, rows, row, more, work)) {
+      namedByKeptLong
+          .computeIfAbsent(lane.withinMs() > Time.SURE_WINDOW_MS, unused -> new TreeSet<>())
+          .add(rule.relevance().digest());
+    }
     more.clear();
     return added;
+  }
+
+  /** It goes by no missing value, since an archived event may only have lost that. */
+  private boolean rejectsByOthers(
+      LaneRule rule, Schema rows, Event row, BitSet tried, WorkBudget work) {
+    BitSet present = new BitSet();
+    rule.columns().ofSource(rows, stream).columns().stream()
+        .filter(column -> mayGo(column) && !(event.values().get(column) instanceof Value.Absent))
+        .forEach(present::set);
+    Projection all = new Projection(present);
+    return !known.and(new Projection(tried)).covers(all)
+        && !rule.mayPassTests(row, given.and(all).inRowOf(rows, stream.name()), work);
   }
 
   /** The log keeps what is sent, so a list's answer may go only if it will never change. */

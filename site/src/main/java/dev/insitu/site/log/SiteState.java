@@ -23,6 +23,7 @@ import dev.insitu.site.ids.SavedIds;
 import dev.insitu.site.index.Indexer;
 import dev.insitu.site.lane.FloodLimits;
 import dev.insitu.site.lane.LaneCache;
+import dev.insitu.site.lane.NamedRejections;
 import dev.insitu.site.lane.RuleState;
 import dev.insitu.site.list.SiteLists;
 import dev.insitu.site.report.ReportBuffer;
@@ -78,6 +79,7 @@ public final class SiteState {
 
   private final FloodLimits floodLimits;
   private final PagedLog tape;
+  private final NamedRejections rejections = new NamedRejections();
   private final EventStore store;
   private final SavedIds ids;
   private final SiteLists lists;
@@ -186,6 +188,11 @@ public final class SiteState {
 
   public SiteLists lists() {
     return lists;
+  }
+
+  /** Only a leader has any, and none is in the log. */
+  public NamedRejections rejections() {
+    return rejections;
   }
 
   public EventStore store() {

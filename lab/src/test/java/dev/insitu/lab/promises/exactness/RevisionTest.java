@@ -1,7 +1,5 @@
 package dev.insitu.lab.promises.exactness;
 
-import dev.insitu.site.log.Batch;
-import dev.insitu.rules.Event;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
@@ -15,6 +13,8 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.CommandBody;
 import dev.insitu.protocol.proto.SavedRecord;
 import dev.insitu.protocol.proto.SavedRecords;
+import dev.insitu.rules.Event;
+import dev.insitu.site.log.Batch;
 import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.IntStream;

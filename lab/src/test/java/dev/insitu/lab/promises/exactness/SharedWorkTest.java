@@ -113,7 +113,7 @@ class SharedWorkTest {
         List<LaneRule> rules = cache.lane().members();
         Projection known =
             cache
-                .withRejecting(rules.get(i % rules.size()).columns(), call)
+                .withRejecting(rules.get(i % rules.size()).columns(), new SavedEvent(i, 0, call))
                 .and(new Projection(cache.lane().key().columns()));
         for (LaneRule rule : rules) {
           WorkBudget work = WorkBudget.of(WorkBudget.MOST_UNCANCELLABLE);

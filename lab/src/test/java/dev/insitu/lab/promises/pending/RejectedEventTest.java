@@ -11,14 +11,12 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Value;
 import dev.insitu.site.log.Batch;
-import dev.insitu.testing.KnownBug;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A call that a site has sent for one rule holds no window of another that rejects it. */
 class RejectedEventTest {
@@ -63,13 +61,14 @@ class RejectedEventTest {
     assertThat(alertsAfterACut(sender, reader, "+3", true)).isEmpty();
   }
 
-  @Test
-  @ExpectedToFail(value = "A push takes no long text along.", withExceptions = KnownBug.class)
-  void aLongTextRejectsItToo() {
-    List<Command.Alert> alerts =
-        alertsAfterACut(SENDERS.get(0), READERS.get(0), "2".repeat(100), true);
-
-    KnownBug.breaks(() -> assertThat(alerts).hasSize(1));
+  /** A push takes no long text along, so its site names the rules that reject it. */
+  @ParameterizedTest
+  @MethodSource("rules")
+  void soItIsWithLongTexts(String sender, String reader) {
+    String rule = reader.replace("= '+3'", "LIKE '+3%'");
+    assertThat(alertsAfterACut(sender, rule, "+2" + "0".repeat(100), true)).hasSize(1);
+    assertThat(alertsAfterACut(sender, rule, "+3" + "0".repeat(100), true))
+        .hasSize(rule.equals(reader) ? 1 : 0);
   }
 
   /** The first filling stands for earlier events too, so an empty list rejects nothing for good. */
