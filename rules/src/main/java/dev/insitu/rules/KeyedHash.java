@@ -120,6 +120,14 @@ public final class KeyedHash {
   private static long word(Object message, int from, int bytes) {
     int until = Math.min(bytes, from + Long.BYTES);
     long word = 0;
+    if (message instanceof String text && until - from == Long.BYTES) {
+      // A loop of four turns takes as long as the rounds that the word is for.
+      int first = from >> 1;
+      return text.charAt(first)
+          | (long) text.charAt(first + 1) << Character.SIZE
+          | (long) text.charAt(first + 2) << 2 * Character.SIZE
+          | (long) text.charAt(first + 3) << 3 * Character.SIZE;
+    }
     // A shift counts only its lowest six bits.
     if (message instanceof String text) {
       for (int at = from; at < until; at += Character.BYTES) {

@@ -36,14 +36,16 @@ public final class StatementCost implements Callable<Integer> {
     CLAIMS,
     STANDING,
     STORM,
-    ALERTS
+    ALERTS,
+    CONTROL
   }
 
   private record Reading(long cpuNanos, long allocatedBytes, long logBytes) {}
 
   @Parameters(
       description =
-          "claims, of a cold start; standing ones, for their memory; a mixed storm's events; or alerts that name slow sites.")
+          "claims, of a cold start; standing ones, for their memory; a mixed storm's events;"
+              + " alerts that name slow sites; or claims on the control thread.")
   private Load load;
 
   @Option(
@@ -74,6 +76,9 @@ public final class StatementCost implements Callable<Integer> {
       description = "Gives every site a tiny allowance, so that it may hold events of any key.")
   private boolean allowances;
 
+  @Option(names = "--rate", description = "A team's claims a second, for the control thread.")
+  private int rate = 230_000;
+
   @Option(names = "--seed")
   private long seed = 1;
 
@@ -100,6 +105,10 @@ public final class StatementCost implements Callable<Integer> {
       try (RocksDbStore store = new RocksDbStore(dir.resolve("store"), false)) {
         new AlertFlood(store, seed).measure();
       }
+      return 0;
+    } else if (load == Load.CONTROL) {
+      Shards.useSecret(secret);
+      new ControlThread(script, seed).measure(rate);
       return 0;
     }
     List<Playback.Frame> frames;

@@ -205,7 +205,8 @@ public final class ShardTaker implements Sieve {
     transfers().forEach(it -> it.copy.onTakenIn(position, source));
     List<Statement> passed = new ArrayList<>();
     for (Statement statement : statements) {
-      if (!(statement instanceof Statement.OfKey ofKey) || admits(position, source, ofKey)) {
+      Statement.OfKey ofKey = statement.ofKey();
+      if (ofKey == null || admits(position, source, ofKey)) {
         passed.add(statement);
       }
     }

@@ -520,13 +520,14 @@ public final class ShardDispatcher {
             || isCatchUp(site, more);
     long withNews = kind == ShardBatch.Kind.ANSWERS ? shardsWithNews(site, more) : Shards.NONE;
     for (Statement statement : more) {
+      Statement.OfKey ofKey = statement.ofKey();
       if (statement instanceof Statement.Allowance allowance) {
         take(
             site,
             allowance,
             kind != ShardBatch.Kind.NEWS && kind != ShardBatch.Kind.ANSWERS,
             sinceBeat);
-      } else if (statement instanceof Statement.OfKey ofKey) {
+      } else if (ofKey != null) {
         int id = Shards.of(ofKey.key());
         if (!Shards.contains(owned, id) || !lanes.containsKey(ofKey.lane())) {
           strays.add(statement);

@@ -91,7 +91,8 @@ public final class SiteQuota {
     String lastKey = null;
     for (Statement statement : statements) {
       bytes += KeyStateStore.OBJECT_BYTES * unitsOf(statement);
-      if (statement instanceof Statement.OfKey ofKey && !ofKey.key().equals(lastKey)) {
+      Statement.OfKey ofKey = statement.ofKey();
+      if (ofKey != null && !ofKey.key().equals(lastKey)) {
         lastKey = ofKey.key();
         bytes += Credits.isFirstClaim(statement) ? lastKey.length() : HeapUse.bytesToOpen(lastKey);
       }
@@ -104,7 +105,8 @@ public final class SiteQuota {
     long bytes = 0;
     for (Statement statement : statements) {
       bytes += KeyStateStore.OBJECT_BYTES * unitsOf(statement);
-      bytes += statement instanceof Statement.OfKey ofKey ? ofKey.key().length() : 0;
+      Statement.OfKey ofKey = statement.ofKey();
+      bytes += ofKey != null ? ofKey.key().length() : 0;
     }
     return bytes;
   }

@@ -16,6 +16,8 @@ import dev.insitu.protocol.message.Statement.Push;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -129,15 +131,16 @@ final class PushNames {
   @Nullable Named name(SiteId site, Reports reports, boolean mayWait) {
     List<LoggedPush> named = new ArrayList<>();
     List<Statement> rest = new ArrayList<>();
-    Map<Integer, Map<String, Last>> lasts = new HashMap<>();
+    Int2ObjectMap<Map<String, Last>> lasts = pushedKeysOf(reports);
     int checksum = 0;
     for (Statement statement : reports.statements()) {
-      if (!(statement instanceof Statement.OfKey ofKey)) {
+      Statement.OfKey ofKey = statement.ofKey();
+      Map<String, Last> ofLane = lasts.getOrDefault(statement.lane(), Map.of());
+      Last last = ofKey == null ? null : ofLane.get(ofKey.key());
+      if (ofKey == null || last == null) {
         rest.add(statement);
         continue;
       }
-      Map<String, Last> ofLane = lasts.computeIfAbsent(ofKey.lane(), unused -> new HashMap<>());
-      Last last = ofLane.getOrDefault(ofKey.key(), Last.NONE);
       if (statement instanceof Push push) {
         Reader reader = readerOf(push.lane());
         reader = reader != null && reader.hasCheapKey(push) ? reader : null;
@@ -162,6 +165,17 @@ final class PushNames {
     }
     named.sort(Comparator.comparingInt(LoggedPush::rank).reversed());
     return new Named(rest, named, checksum);
+  }
+
+  /** By lane. Nothing is noted of any other key, as most statements may be claims. */
+  private static Int2ObjectMap<Map<String, Last>> pushedKeysOf(Reports reports) {
+    Int2ObjectMap<Map<String, Last>> keys = new Int2ObjectOpenHashMap<>();
+    for (Statement statement : reports.statements()) {
+      if (statement instanceof Push push) {
+        keys.computeIfAbsent(push.lane(), (int lane) -> new HashMap<>()).put(push.key(), Last.NONE);
+      }
+    }
+    return keys;
   }
 
   /** Null unless a cut after that push gives the very same statement. */

@@ -33,9 +33,11 @@ record ShareDealer(
     List<String> members = assignment.members();
     long[] shardsByMember = members.stream().mapToLong(assignment::shardsOf).toArray();
     List<List<Statement>> shares = new ArrayList<>();
-    members.forEach(member -> shares.add(new ArrayList<>()));
+    members.forEach(
+        member -> shares.add(new ArrayList<>(3 * statements.size() / (2 * members.size()))));
     for (Statement statement : statements) {
-      int shard = statement instanceof Statement.OfKey ofKey ? Shards.of(ofKey.key()) : -1;
+      Statement.OfKey ofKey = statement.ofKey();
+      int shard = ofKey != null ? Shards.of(ofKey.key()) : -1;
       for (int at = 0; at < shardsByMember.length; at++) {
         if (shard < 0 || Shards.contains(shardsByMember[at], shard)) {
           shares.get(at).add(statement);

@@ -1,6 +1,5 @@
 package dev.insitu.coordinator.state;
 
-import dev.insitu.rules.KeyedHash;
 import it.unimi.dsi.fastutil.bytes.ByteArrays;
 import java.util.Arrays;
 import java.util.function.Consumer;
@@ -170,11 +169,9 @@ final class StandingPart {
 
   private boolean fillFrom(byte[] before) {
     table = new byte[buckets * BUCKET_BYTES];
-    byte[] prefix = new byte[LONGEST];
     for (int bucket = 0; bucket < before.length; bucket += BUCKET_BYTES) {
       for (int at = bucket + HEAD_BYTES; at < endOf(before, bucket); at += lengthAt(before, at)) {
-        System.arraycopy(before, at, prefix, 0, 1 + before[at]);
-        int place = reserve((int) KeyedHash.of(prefix, 1 + before[at]), lengthAt(before, at));
+        int place = reserve(KeyName.hashOf(before, at, at + 1 + before[at]), lengthAt(before, at));
         if (place < 0) {
           return false;
         }

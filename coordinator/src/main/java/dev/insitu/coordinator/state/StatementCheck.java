@@ -25,7 +25,7 @@ public final class StatementCheck {
    * @param lastBeat no event can have been saved after this beat
    */
   public static boolean isSound(Statement statement, Lane lane, String site, long lastBeat) {
-    if (statement instanceof Statement.OfKey && !lane.covers(site)) {
+    if (!lane.covers(site) && statement.ofKey() != null) {
       return false;
     } else if (statement instanceof Statement.Push push) {
       return isInstant(push.timeMs())

@@ -330,8 +330,10 @@ public final class Plain {
 
   private static void writeHead(
       ByteWriter out, int kind, Statement statement, @Nullable Statement before) {
-    String key = statement instanceof Statement.OfKey ofKey ? ofKey.key() : null;
-    boolean same = before instanceof Statement.OfKey last && last.key().equals(key);
+    Statement.OfKey ofKey = statement.ofKey();
+    Statement.OfKey last = before == null ? null : before.ofKey();
+    String key = ofKey == null ? null : ofKey.key();
+    boolean same = last != null && last.key().equals(key);
     out.writeByte(same ? kind | SAME_KEY : kind);
     out.writeVarLong(statement.lane());
     if (key != null && !same) {

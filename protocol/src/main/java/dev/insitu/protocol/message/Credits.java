@@ -22,7 +22,8 @@ public final class Credits {
     String lastKey = null;
     for (Statement statement : statements) {
       credits += 1 + LineBytes.of(statement) / LINE_BYTES;
-      if (statement instanceof Statement.OfKey ofKey && !ofKey.key().equals(lastKey)) {
+      Statement.OfKey ofKey = statement.ofKey();
+      if (ofKey != null && !ofKey.key().equals(lastKey)) {
         lastKey = ofKey.key();
         credits += isFirstClaim(statement) ? 0 : TO_OPEN_A_KEY;
       }

@@ -39,7 +39,8 @@ public final class LineBytes {
       push.values().forEach(values::writeValue);
       bytes += values.size();
     }
-    return bytes + (statement instanceof Statement.OfKey ofKey ? ofKey(ofKey.key()) : 0);
+    Statement.OfKey ofKey = statement.ofKey();
+    return bytes + (ofKey != null ? ofKey(ofKey.key()) : 0);
   }
 
   /** Of a message to a site. The kinds that are always short count for nothing. */

@@ -22,8 +22,22 @@ public sealed interface Statement {
   /** The {@code LaneSpec#id} of the lane that it is about. */
   int lane();
 
+  /**
+   * Itself, if it is about a key. Loops over statements ask this instead of {@code instanceof}.
+   * Java 17 remembers only the last interface that a class was tested for, in a word that all cores
+   * share, so testing for two in turn takes 100 ns.
+   */
+  default @Nullable OfKey ofKey() {
+    return null;
+  }
+
   sealed interface OfKey extends Statement {
     String key();
+
+    @Override
+    default OfKey ofKey() {
+      return this;
+    }
 
     /** The first window end that this could turn into a hit, or {@link Time#MAX_TIME}. */
     default long raisesFromMs() {
