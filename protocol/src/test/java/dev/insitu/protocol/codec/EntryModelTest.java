@@ -178,7 +178,7 @@ class EntryModelTest {
 
   /** Each file has what its format's build made of entries from {@link Samples}. */
   @ParameterizedTest
-  @ValueSource(ints = 22)
+  @ValueSource(ints = {22, 23, 24})
   void anEarlierFormatIsReadAndWrittenAsItsBuildDoes(int format) throws IOException {
     ByteReader file =
         new ByteReader(Files.readAllBytes(Path.of("src/test/golden/log-link-" + format + ".bin")));
@@ -192,7 +192,7 @@ class EntryModelTest {
   }
 
   @ParameterizedTest
-  @EnumSource(names = {"V14", "V15"})
+  @EnumSource(names = {"V14", "V15", "V16", "V17"})
   void everyEntryArrivesAsTheSameBytesEvenIfItIsMalformed(FeatureLevel level) {
     Pipe pipe = new Pipe(level.linkFormat());
     Random random = new Random(1);

@@ -28,7 +28,7 @@ class LinkFormatsTest {
 
   /** Each file has what its format's build made of {@link Samples} and {@link SiteTraffic}. */
   @ParameterizedTest
-  @ValueSource(ints = 22)
+  @ValueSource(ints = {22, 23, 24})
   void anEarlierFormatIsReadAndWrittenAsItsBuildDoes(int format) throws IOException {
     ByteReader file =
         new ByteReader(Files.readAllBytes(Path.of("src/test/golden/links-" + format + ".bin")));
