@@ -2,6 +2,7 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
@@ -97,7 +98,9 @@ final class PushModel {
             : times.near(FIRST, savedBeat * beatMs, given.timeMs());
     int exhibitContext = before == null ? 0 : before.isExhibit() ? 2 : 1;
     boolean exhibit = isExhibit.code(exhibitContext, given.isExhibit());
-    long savedMs = Math.max(timeMs, (savedBeat - 1) * beatMs);
+    long latestMs =
+        coder.format() >= FeatureLevel.V17.linkFormat() ? savedBeat * beatMs : Long.MAX_VALUE;
+    long savedMs = Math.min(Math.max(timeMs, (savedBeat - 1) * beatMs), latestMs);
     long seq = seqs.code("", savedMs, given.seq());
     require(!exhibit || seq != Push.NO_SEQ, "an exhibit has no number");
     int laneContext = BatchModel.contextOf(lane);

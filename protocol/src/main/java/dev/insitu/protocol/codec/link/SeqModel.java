@@ -34,6 +34,7 @@ final class SeqModel {
       Numbering numbering, Milestones milestones, long previousMs, long previousSeq) {}
 
   private final boolean keepsMilestones;
+  private final boolean isDense;
   private final FlagModel hasSeq;
   private final NumberModel errors;
   private final Map<String, Known> bySite = new HashMap<>(2);
@@ -42,6 +43,7 @@ final class SeqModel {
     this.hasSeq = new FlagModel(coder, 1);
     this.errors = new NumberModel(coder, BETWEEN + WIDTHS);
     this.keepsMilestones = coder.format() >= FeatureLevel.V15.linkFormat();
+    this.isDense = coder.format() >= FeatureLevel.V17.linkFormat();
   }
 
   /**
@@ -55,14 +57,19 @@ final class SeqModel {
     Known known = bySite.get(site);
     long seq = known == null ? errors.code(NEW_SITE, given) : predicted(known, timeMs, given);
     if (known != null) {
-      if (keepsMilestones && timeMs >= known.numbering().lastMs()) {
+      if (isDense || (keepsMilestones && timeMs >= known.numbering().lastMs())) {
         known.milestones().offer(timeMs, seq);
       }
       bySite.put(
           site, new Known(known.numbering().with(timeMs, seq), known.milestones(), timeMs, seq));
     } else if (bySite.size() < MOST_SITES && site.length() <= MOST_NAME_CHARS) {
       bySite.put(
-          site, new Known(new Numbering(timeMs, seq, timeMs, seq), new Milestones(), timeMs, seq));
+          site,
+          new Known(
+              new Numbering(timeMs, seq, timeMs, seq),
+              new Milestones(isDense ? Milestones.DENSE : Milestones.SPARSE),
+              timeMs,
+              seq));
     }
     return seq;
   }
@@ -74,11 +81,38 @@ final class SeqModel {
     long fromMs = isNearLatest ? all.lastMs() : known.previousMs();
     long fromSeq = isNearLatest ? all.lastSeq() : known.previousSeq();
     if (timeMs != fromMs && known.milestones().reaches(timeMs)) {
-      return byMilestones(known.milestones(), fromMs, fromSeq, timeMs, given);
+      return isDense
+          ? byNeighbours(known.milestones(), fromMs, fromSeq, timeMs, given)
+          : byMilestones(known.milestones(), fromMs, fromSeq, timeMs, given);
     }
     long step = all.guessSeq(timeMs) - all.guessSeq(fromMs);
     int size = Math.min(NumberModel.width(Math.abs(step)) / 2, STEP_SIZES - 1);
     return errors.near(timeMs == fromMs ? SAME_INSTANT : size, fromSeq + step, given);
+  }
+
+  /** Goes by the nearest known events on both sides, of which this other one may be one. */
+  private long byNeighbours(
+      Milestones stones, long otherMs, long otherSeq, long timeMs, long given) {
+    int place = stones.before(timeMs);
+    boolean isJustBefore = otherMs > stones.timeMs(place) && otherMs < timeMs;
+    long fromSeq = isJustBefore ? otherSeq : stones.seq(place);
+    double sinceMs = timeMs - (isJustBefore ? otherMs : stones.timeMs(place));
+    boolean isJustAfter =
+        otherMs > timeMs && (stones.isLast(place) || otherMs < stones.timeMs(place + 1));
+    if (stones.isLast(place) && !isJustAfter) {
+      double step = stones.rateAfter(place) * sinceMs;
+      return errors.near(AHEAD + widthOf(step), fromSeq + Math.round(step), given);
+    }
+    double leftMs = (isJustAfter ? otherMs : stones.timeMs(place + 1)) - timeMs;
+    long untilSeq = isJustAfter ? otherSeq : stones.seq(place + 1);
+    double step = (untilSeq - fromSeq) * sinceMs / (sinceMs + leftMs);
+    // The events in between fall on either side like tossed coins.
+    double variance = step * leftMs / (sinceMs + leftMs);
+    return errors.near(BETWEEN + widthOf(variance), fromSeq + Math.round(step), given);
+  }
+
+  private static int widthOf(double events) {
+    return Math.min(NumberModel.width((long) Math.abs(events)), WIDTHS - 1);
   }
 
   /** Starts from a milestone, unless this other event is nearer. */
@@ -93,8 +127,7 @@ final class SeqModel {
         isNearer
             ? fromSeq + Math.round(rate * (timeMs - fromMs))
             : stones.seq(place) + Math.round(rate * stoneMs);
-    long step = (long) Math.abs(rate * Math.min(nearestMs, Math.abs(timeMs - fromMs)));
-    int width = Math.min(NumberModel.width(step), WIDTHS - 1);
+    int width = widthOf(rate * Math.min(nearestMs, Math.abs(timeMs - fromMs)));
     return errors.near((stones.isLast(place) ? AHEAD : BETWEEN) + width, guess, given);
   }
 }
