@@ -86,6 +86,25 @@ class LinkCostTest {
     assertThat(bytesPerRecord(300, pull)).isLessThan(3);
   }
 
+  @Test
+  void pullsUnderRulesWithOtherWindows() {
+    var clock = LongStream.iterate(1_800_000_000_000L, timeMs -> timeMs + 700).iterator();
+    Supplier<Message> pulls =
+        () -> {
+          long nowMs = clock.nextLong();
+          String key = site.anyOf(20_000).get();
+          List<Request> ofRules = new ArrayList<>();
+          for (int rule = 0; rule < 3; rule++) {
+            long fromMs = Time.floor(nowMs - (300_000L << rule));
+            long untilMs = Time.ceil(nowMs + (300_000L << rule));
+            ofRules.add(new Request.Pull(1, key, rule, fromMs, untilMs, WeightLevel.NONE, 0));
+          }
+          return new Message.Requests(true, ofRules);
+        };
+    // A third of the key is 0.6.
+    assertThat(bytesPerRecord(300, pulls)).isLessThan(1.3);
+  }
+
   private double bytesPerRecord(int messages, Supplier<Message> next) {
     double bytes = 0;
     int records = 0;

@@ -2,6 +2,7 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
@@ -43,11 +44,19 @@ final class RequestModel extends BatchModel<Request> {
   private final NumberModel tallies;
   private final NumberModel rules;
   private final FlagModel urgency;
+
+  /** Null before link format 25. */
+  private final @Nullable Lazy<PullModel> pulls;
+
   private long lastStartMs;
 
   RequestModel(Coder coder, RecordMeter meter, List<Request.OfKey> unanswered) {
     super(coder, meter, KEYED, UNKEYED);
     this.unanswered = unanswered;
+    this.pulls =
+        coder.format() >= FeatureLevel.V17.linkFormat()
+            ? new Lazy<>(() -> new PullModel(coder))
+            : null;
     this.remembers = new FlagModel(coder, 1);
     this.starts = new TimeModel(coder, CONTEXTS, true);
     this.ends = new TimeModel(coder, CONTEXTS * LANE_CONTEXTS, true);
@@ -86,14 +95,17 @@ final class RequestModel extends BatchModel<Request> {
   @Override
   Request codeFields(int lane, String key, @Nullable Request before, Request given) {
     if (given instanceof Pull pull) {
-      return new Pull(
-          lane,
-          key,
-          rule(PULL, lane, before instanceof Pull last ? last.rule() : -1, pull.rule()),
-          start(PULL, pull.fromMs()),
-          end(PULL, lane, pull.untilMs()),
-          levels.code(PULL, pull.level()),
-          (int) quotas.code(0, pull.quota()));
+      int rule = rule(PULL, lane, before instanceof Pull last ? last.rule() : -1, pull.rule());
+      return pulls != null
+          ? pulls.get().code(lane, key, rule, pull)
+          : new Pull(
+              lane,
+              key,
+              rule,
+              start(PULL, pull.fromMs()),
+              end(PULL, lane, pull.untilMs()),
+              levels.code(PULL, pull.level()),
+              (int) quotas.code(0, pull.quota()));
     } else if (given instanceof Shrink shrink) {
       return new Shrink(lane, key, levels.code(SHRINK, shrink.level()));
     } else if (given instanceof Request.Fetch fetch) {
