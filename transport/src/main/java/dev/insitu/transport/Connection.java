@@ -7,6 +7,7 @@ import dev.insitu.protocol.codec.WireException;
 import dev.insitu.protocol.codec.link.LinkContext;
 import dev.insitu.protocol.codec.link.LinkDecoder;
 import dev.insitu.protocol.codec.link.LinkEncoder;
+import dev.insitu.protocol.codec.link.RecordObserver;
 import dev.insitu.protocol.codec.link.TeamBundles;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.transport.LinkCounters.Count;
@@ -143,7 +144,8 @@ final class Connection extends ChannelInboundHandlerAdapter {
           } else {
             transport().send(payload, routine);
           }
-          if (bytes > LARGE_BYTES) {
+          // A burst of the standby's feed is coded in milliseconds, and fills its segments.
+          if (bytes > LARGE_BYTES && !(message instanceof Message.Fed)) {
             transport().flush();
           }
         });
@@ -330,10 +332,7 @@ final class Connection extends ChannelInboundHandlerAdapter {
               version,
               beatMs,
               identified().distant ? linkContext : new LinkContext(),
-              (record, lane, rule, bytes) -> {
-                counters.byRule().encoded(record, lane, rule, bytes);
-                counters.byKind().add(encoded instanceof Message.Fed ? encoded : record, bytes);
-              });
+              new RecordCounter(counters));
     }
     byte[] payload;
     encoded = message;
@@ -349,6 +348,26 @@ final class Connection extends ChannelInboundHandlerAdapter {
     counters.add(Count.RECORDS, encoder.lastRecords());
     counters.add(Count.RECORD_BYTES, encoder.lastRecordBytes());
     return payload;
+  }
+
+  private final class RecordCounter implements RecordObserver {
+    private final LinkCounters counters;
+
+    RecordCounter(LinkCounters counters) {
+      this.counters = counters;
+    }
+
+    @Override
+    public void encoded(Object record, int lane, int rule, double bytes) {
+      counters.byRule().encoded(record, lane, rule, bytes);
+      counters.byKind().add(encoded instanceof Message.Fed ? encoded : record, bytes);
+    }
+
+    /** Only their bytes are counted, so one stands for all. */
+    @Override
+    public void encodedAlike(List<?> records, int lane, int rule, double bytes) {
+      encoded(records.get(0), lane, rule, bytes);
+    }
   }
 
   private Message decodeAndCharge(byte[] payload) {

@@ -130,11 +130,16 @@ public abstract sealed class Coder permits RangeEncoder, RangeDecoder {
 
   /** Codes the items of a list whose size is already coded. */
   public final <G, T> List<T> items(long size, List<G> given, G blank, Function<G, T> codeItem) {
-    List<T> coded = new ArrayList<>(allocate(size, ITEM_BYTES));
+    List<T> coded = new ArrayList<>(allocateItems(size));
     for (int i = 0; i < size; i++) {
       coded.add(codeItem.apply(i < given.size() ? given.get(i) : blank));
     }
     return Collections.unmodifiableList(coded);
+  }
+
+  /** Charges for the items of a list, and returns their number. */
+  public final int allocateItems(long size) {
+    return allocate(size, ITEM_BYTES);
   }
 
   /** Charges memory to the message. Both ends do, so what can be encoded can be decoded. */

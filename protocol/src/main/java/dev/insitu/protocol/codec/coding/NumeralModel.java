@@ -5,6 +5,7 @@ import static dev.insitu.protocol.codec.WireException.require;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.Numeral;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -16,9 +17,9 @@ import org.jspecify.annotations.Nullable;
  * <p>A number that is far from all anchors, such as one from abroad, is coded by its length and its
  * leading bits, which are learned too. Its block gives way to the next unless it is used again.
  */
-final class NumeralModel {
+public final class NumeralModel {
   /** The contexts for how dense a sorted run is. */
-  static final int DENSITIES = 14;
+  private static final int DENSITIES = 14;
 
   private static final int BLOCK_BITS = 5;
   private static final int NEW_BLOCK = (1 << BLOCK_BITS) - 1;
@@ -55,10 +56,14 @@ final class NumeralModel {
   private final SymbolModel shapes;
   private @Nullable SymbolModel leadingBits;
   private final List<Block> blocks = new ArrayList<>(1);
+
+  /** Those of the blocks' anchors, so that a search reads one small array. */
+  private long[] anchorNumbers = new long[1];
+
   private @Nullable Block last;
   private long begun;
 
-  NumeralModel(Coder coder, int contexts) {
+  public NumeralModel(Coder coder, int contexts) {
     this.coder = coder;
     this.learnsStrangers = coder.format() >= FeatureLevel.V15.linkFormat();
     this.follows = new FlagModel(coder, DENSITIES);
@@ -67,13 +72,18 @@ final class NumeralModel {
     this.shapes = new SymbolModel(coder, SHAPE_BITS, 1);
   }
 
+  /** About the width in bits of a run's length. */
+  public static int densityOf(int runLength) {
+    return Math.min(NumberModel.width(runLength - 1), DENSITIES - 1);
+  }
+
   /**
    * Codes a number by its block, and its distance from a known number of that block.
    *
    * @param before the number before this one in a sorted run
-   * @param density about the width in bits of that run's length
+   * @param density see {@link #densityOf}
    */
-  Numeral code(int context, @Nullable Numeral before, int density, Numeral given) {
+  public Numeral code(int context, @Nullable Numeral before, int density, Numeral given) {
     Block run = before == null ? null : runOf(before);
     if (before != null
         && run != null
@@ -124,6 +134,10 @@ final class NumeralModel {
   private Numeral begin(Numeral anchor) {
     last = new Block(anchor, begun++);
     if (blocks.size() < NEW_BLOCK) {
+      if (blocks.size() == anchorNumbers.length) {
+        anchorNumbers = Arrays.copyOf(anchorNumbers, 2 * blocks.size());
+      }
+      anchorNumbers[blocks.size()] = anchor.number();
       blocks.add(last);
       return anchor;
     }
@@ -131,13 +145,15 @@ final class NumeralModel {
     for (int i = 1; i < blocks.size(); i++) {
       leaving = blocks.get(i).keptUntil < blocks.get(leaving).keptUntil ? i : leaving;
     }
+    anchorNumbers[leaving] = anchor.number();
     blocks.set(leaving, last);
     return anchor;
   }
 
   private int blockOf(Numeral numeral) {
     for (int i = 0; i < blocks.size(); i++) {
-      if (areNear(blocks.get(i).anchor, numeral)) {
+      if (Math.abs(anchorNumbers[i] - numeral.number()) < REACH
+          && blocks.get(i).anchor.shape() == numeral.shape()) {
         return i;
       }
     }

@@ -80,7 +80,7 @@ public final class TextModel {
       String filled = templates == null ? null : templates.code(context, given);
       return filled != null ? filled : spell(given);
     }
-    int density = Math.min(NumberModel.width(runLength - 1), NumeralModel.DENSITIES - 1);
+    int density = NumeralModel.densityOf(runLength);
     before = numerals.code(context, before, density, Objects.requireNonNullElse(numeral, BLANK));
     // Only the decoder has no numeral here, and must spell the one that it read.
     return numeral == null ? before.text() : given;

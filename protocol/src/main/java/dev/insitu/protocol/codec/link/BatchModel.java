@@ -2,14 +2,13 @@ package dev.insitu.protocol.codec.link;
 
 import static dev.insitu.protocol.codec.WireException.require;
 
-import dev.insitu.protocol.codec.Numeral;
 import dev.insitu.protocol.codec.coding.Coder;
 import dev.insitu.protocol.codec.coding.FlagModel;
 import dev.insitu.protocol.codec.coding.NumberModel;
 import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.codec.coding.VariantModel;
 import dev.insitu.protocol.message.Request;
-import java.util.Comparator;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -31,26 +30,9 @@ abstract class BatchModel<T> {
   private static final int ANSWERING = 2;
   private static final int FOLLOWING = 4;
 
-  private static final Comparator<@Nullable String> KEY_ORDER =
-      Comparator.nullsFirst(Comparator.naturalOrder());
-
-  /** An item with its place in the order. Comparing numbers is much faster than comparing keys. */
-  private record Entry<T>(int lane, long number, @Nullable String key, T item)
-      implements Comparable<Entry<T>> {
-    @Override
-    public int compareTo(Entry<T> other) {
-      if (lane != other.lane) {
-        return Integer.compare(lane, other.lane);
-      }
-      return number != other.number
-          ? Long.compare(number, other.number)
-          : KEY_ORDER.compare(key, other.key);
-    }
-  }
-
   private final Coder coder;
   private final RecordMeter meter;
-  private final Entry<T> blank;
+  private final BatchEntry<T> blank;
   private final int keyedKinds;
   private final NumberModel sizes;
   private final FlagModel sameKey;
@@ -71,7 +53,7 @@ abstract class BatchModel<T> {
     List<T> blanks = Stream.concat(keyed.stream(), unkeyed.stream()).toList();
     this.coder = coder;
     this.meter = meter;
-    this.blank = new Entry<>(0, 0, null, blanks.get(0));
+    this.blank = BatchEntry.of(0, null, blanks.get(0));
     this.keyedKinds = keyed.size();
     this.sizes = new NumberModel(coder, 2);
     this.sameKey = new FlagModel(coder, blanks.size() * SIZE_CONTEXTS);
@@ -113,6 +95,20 @@ abstract class BatchModel<T> {
   }
 
   final List<T> codeBatch(boolean urgent, List<T> given) {
+    return codeSorted(urgent, sorted(given));
+  }
+
+  /** The items of one key keep their order. */
+  final List<BatchEntry<T>> sorted(List<T> items) {
+    List<BatchEntry<T>> entries = new ArrayList<>(items.size());
+    for (T item : items) {
+      entries.add(entryOf(item));
+    }
+    entries.sort(null);
+    return entries;
+  }
+
+  final List<T> codeSorted(boolean urgent, List<BatchEntry<T>> given) {
     double startBits = coder.positionBits();
     int urgency = urgent ? 1 : 0;
     long size = sizes.code(urgency, given.size());
@@ -120,12 +116,11 @@ abstract class BatchModel<T> {
     if (size == 0) {
       return List.of();
     }
-    List<Entry<T>> sorted = given.stream().map(this::entryOf).sorted().toList();
     keyless = 0;
     keylessBits = 0;
     begin(urgent, !given.isEmpty());
     List<T> coded =
-        coder.items(size, sorted, blank, entry -> meteredItem(urgency, (int) size, entry));
+        coder.items(size, given, blank, entry -> meteredItem(urgency, (int) size, entry));
     previous = null;
     end(coded);
     // The size and the lanes are charged to the records, but for a batch that has none.
@@ -133,7 +128,7 @@ abstract class BatchModel<T> {
     return coded;
   }
 
-  private T meteredItem(int urgency, int size, Entry<T> given) {
+  private T meteredItem(int urgency, int size, BatchEntry<T> given) {
     double startBits = coder.positionBits();
     T coded = item(urgency, size, given);
     if (key != null) {
@@ -142,7 +137,7 @@ abstract class BatchModel<T> {
     return coded;
   }
 
-  private T item(int urgency, int size, Entry<T> given) {
+  private T item(int urgency, int size, BatchEntry<T> given) {
     if (previous != null && key != null) {
       int kindBefore = kinds.kindOf(previous);
       int sizeContext = Math.min(NumberModel.width(size) / 3, SIZE_CONTEXTS - 1);
@@ -201,9 +196,7 @@ abstract class BatchModel<T> {
     return coded;
   }
 
-  private Entry<T> entryOf(T item) {
-    String itsKey = keyOf(item);
-    Numeral numeral = itsKey == null ? null : Numeral.parse(itsKey);
-    return new Entry<>(laneOf(item), numeral == null ? -1 : numeral.number(), itsKey, item);
+  final BatchEntry<T> entryOf(T item) {
+    return BatchEntry.of(laneOf(item), keyOf(item), item);
   }
 }

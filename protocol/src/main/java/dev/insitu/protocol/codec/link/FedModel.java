@@ -9,7 +9,6 @@ import dev.insitu.protocol.message.LoggedPush;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Message.Fed;
 import dev.insitu.protocol.message.Message.Reports;
-import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Supplier;
@@ -108,10 +107,8 @@ final class FedModel {
     if (!(stretch instanceof Reports reports)) {
       return Kind.RESTATED;
     }
-    for (Statement statement : reports.statements()) {
-      if (statement instanceof Statement.Push) {
-        return Kind.WITH_EVENTS;
-      }
+    if (RecentPushes.hasPush(reports.statements())) {
+      return Kind.WITH_EVENTS;
     }
     return reports.answers() ? Kind.ANSWER : Kind.BEAT;
   }

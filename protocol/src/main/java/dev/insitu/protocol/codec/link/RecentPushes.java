@@ -56,6 +56,9 @@ final class RecentPushes {
    * statement is never one.
    */
   Parts split(List<Statement> statements) {
+    if (!hasPush(statements)) {
+      return new Parts(statements, List.of());
+    }
     Parts parts = new Parts(new ArrayList<>(), new ArrayList<>());
     Set<Subject> spokenOf = new HashSet<>();
     for (Statement statement :
@@ -79,6 +82,15 @@ final class RecentPushes {
       }
     }
     return parts;
+  }
+
+  static boolean hasPush(List<Statement> statements) {
+    for (Statement statement : statements) {
+      if (statement instanceof Push) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private @Nullable Push takeOriginal(Push push) {

@@ -2,6 +2,7 @@ package dev.insitu.protocol.codec.link;
 
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
+import java.util.List;
 
 /** Measures the part of a message that concerns keys and events. All the rest is upkeep. */
 final class RecordMeter {
@@ -15,6 +16,12 @@ final class RecordMeter {
 
   void itemize(Object record, int lane, double itsBits) {
     observer.encoded(record, lane, ruleOf(record), itsBits / Byte.SIZE);
+  }
+
+  /** Adds a run of claims for all rules of one lane, and the bits that it took. */
+  void addRun(int lane, List<Statement> run, double itsBits) {
+    add(run.size(), itsBits);
+    observer.encodedAlike(run, lane, Statement.ALL_RULES, itsBits / Byte.SIZE);
   }
 
   private static int ruleOf(Object record) {

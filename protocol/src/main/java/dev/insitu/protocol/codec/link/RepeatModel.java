@@ -101,8 +101,7 @@ final class RepeatModel {
     }
     allocatedBefore = sent.isEmpty() ? coder.allocatedBytes() : allocatedBefore;
     require(given.size() <= LinkDecoder.MAX_BATCH, "too many statements in one message");
-    RecentPushes.Parts parts =
-        given.isEmpty() ? new RecentPushes.Parts(given, List.of()) : recent.split(given);
+    RecentPushes.Parts parts = recent.split(given);
     List<Statement> full = inFull.apply(parts.full());
     int earlier = sent.size();
     for (Statement statement : full) {

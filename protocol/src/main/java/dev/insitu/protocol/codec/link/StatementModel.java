@@ -1,5 +1,7 @@
 package dev.insitu.protocol.codec.link;
 
+import static dev.insitu.protocol.codec.WireException.require;
+
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.Terms;
 import dev.insitu.protocol.bounds.WeightLevel;
@@ -73,6 +75,8 @@ final class StatementModel extends BatchModel<Statement> {
   private final FlagModel asAsked;
   private final Lazy<PushModel> pushes;
   private final @Nullable PushedKeys pushedKeys;
+  private final FlagModel hasRuns;
+  private final @Nullable Lazy<ClaimRunModel> runs;
   private final TimeModel starts;
   private final TimeModel ends;
   private final FlagModel cutShort;
@@ -97,6 +101,11 @@ final class StatementModel extends BatchModel<Statement> {
     this.pushedKeys =
         isLive && coder.format() >= FeatureLevel.V15.linkFormat()
             ? new PushedKeys(coder, KEYED.size() * LANE_CONTEXTS)
+            : null;
+    this.hasRuns = new FlagModel(coder, 2);
+    this.runs =
+        isLive && coder.format() >= FeatureLevel.V17.linkFormat()
+            ? new Lazy<>(() -> new ClaimRunModel(coder, meter))
             : null;
     this.answers = new AnswerModel(coder, unanswered);
     this.asAsked = new FlagModel(coder, 4);
@@ -123,7 +132,18 @@ final class StatementModel extends BatchModel<Statement> {
     if (pushedKeys != null) {
       pushedKeys.advance(closedBeat * beatMs);
     }
-    return codeBatch(urgent, given);
+    if (runs == null) {
+      return codeBatch(urgent, given);
+    }
+    ClaimRunModel.Parts parts = ClaimRunModel.split(sorted(given));
+    if (!hasRuns.code(urgent ? 1 : 0, !parts.runs().isEmpty())) {
+      return codeSorted(urgent, parts.others());
+    }
+    List<BatchEntry<Statement>> all = runs.get().code(closedBeat * beatMs, parts.runs());
+    codeSorted(urgent, parts.others()).forEach(other -> all.add(entryOf(other)));
+    require(all.size() <= LinkDecoder.MAX_BATCH, "too many statements in one message");
+    all.sort(null);
+    return BatchEntry.itemsOf(all);
   }
 
   @Override
