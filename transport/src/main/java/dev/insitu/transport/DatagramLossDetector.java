@@ -5,7 +5,8 @@ import java.util.function.LongSupplier;
 
 /**
  * Asks for a connection's lost datagrams. A loss shows as a hole before later messages, or, if
- * datagrams stop getting through altogether, only as silence.
+ * datagrams stop getting through altogether, only as silence. A machine that stalls looks the same,
+ * so the other end is told if that datagram still comes.
  */
 public final class DatagramLossDetector {
   /** A datagram and the stream may pass each other by this much before one counts as lost. */
@@ -25,6 +26,9 @@ public final class DatagramLossDetector {
   private boolean endsWithRequest;
   private long heardMs;
 
+  /** The number that was last asked for, or -1. */
+  private long awaited = -1;
+
   public DatagramLossDetector(
       ReorderBuffer reorderBuffer, LongSupplier clockMs, Timer timer, Consumer<Signal> otherEnd) {
     this.reorderBuffer = reorderBuffer;
@@ -40,7 +44,11 @@ public final class DatagramLossDetector {
   }
 
   /** A message has arrived as a datagram, so more of them are expected. */
-  public void onDatagram() {
+  public void onDatagram(long number) {
+    if (number == awaited) {
+      awaited = -1;
+      otherEnd.accept(new Signal.Found(number));
+    }
     onMessage();
     if (!watchingSilence) {
       watchForSilence();
@@ -61,7 +69,8 @@ public final class DatagramLossDetector {
     if (watchingSilence) {
       timer.after(leftMs, this::watchForSilence);
     } else if (!endsWithRequest) {
-      otherEnd.accept(new Signal.Missing(reorderBuffer.next()));
+      awaited = reorderBuffer.next();
+      otherEnd.accept(new Signal.Missing(awaited));
     }
   }
 
@@ -77,6 +86,7 @@ public final class DatagramLossDetector {
   private void askIfStillMissing(long hole) {
     watchingHole = false;
     if (reorderBuffer.next() == hole) {
+      awaited = hole;
       otherEnd.accept(reorderBuffer.askForHole());
     }
     watchForHole();

@@ -1,6 +1,7 @@
 package dev.insitu.transport;
 
 import dev.insitu.host.Timers;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.transport.LinkCounters.Count;
 import io.netty.buffer.ByteBuf;
@@ -24,7 +25,9 @@ public final class OrderedTransport implements RetransmitSender.Ways {
   private final ReorderBuffer reorderBuffer;
   private final DatagramLossDetector lossDetector;
   private @Nullable ByteBuf unflushed;
-  private boolean greeted;
+
+  /** The link format that the two ends have agreed on, or 0 before the greeting. */
+  private int format;
 
   public OrderedTransport(
       Channel channel, RemoteEnd peer, Datagrams datagrams, Consumer<byte[]> receiver) {
@@ -92,8 +95,8 @@ public final class OrderedTransport implements RetransmitSender.Ways {
 
   /** Takes a message or a signal from the stream. */
   public void receive(Object frame) {
-    if (frame instanceof Signal.Greeting) {
-      greeted = true;
+    if (frame instanceof Signal.Greeting greeting) {
+      format = greeting.version();
     } else if (frame instanceof byte[] payload) {
       reorderBuffer.fromStream(payload);
       lossDetector.onMessage();
@@ -105,6 +108,8 @@ public final class OrderedTransport implements RetransmitSender.Ways {
         && sender.repeatFrom(missing.number(), Peer.nowMs())) {
       peer.counters().add(Count.DATAGRAM_LOSSES, 1);
       flush();
+    } else if (frame instanceof Signal.Found found) {
+      sender.onFound(found.number());
     } else if (frame instanceof Signal.Withdrawal) {
       sender.keepToStream(Peer.nowMs());
       flush();
@@ -129,7 +134,7 @@ public final class OrderedTransport implements RetransmitSender.Ways {
   }
 
   private boolean receiveDatagram(DatagramCipher.Opened datagram) {
-    if (!greeted) {
+    if (format == 0) {
       return false; // It has overtaken the greeting, so its format is unknown. It will be sent
       // again.
     }
@@ -148,12 +153,14 @@ public final class OrderedTransport implements RetransmitSender.Ways {
       reorderBuffer.confirmation(Peer.nowMs()).ifPresent(this::signal);
       flush();
     }
-    lossDetector.onDatagram();
+    lossDetector.onDatagram(datagram.number());
     return wanted;
   }
 
   private void ask(Signal question) {
-    if (channel.isOpen()) {
+    boolean isUnderstood =
+        !(question instanceof Signal.Found) || format >= FeatureLevel.V17.linkFormat();
+    if (isUnderstood && channel.isOpen()) {
       signal(question);
       flush();
     }

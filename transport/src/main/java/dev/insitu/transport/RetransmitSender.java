@@ -2,13 +2,15 @@ package dev.insitu.transport;
 
 import dev.insitu.protocol.clock.Time;
 import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Numbers the messages of one connection, and sends each in its stream or as a datagram.
  *
  * <p>A datagram needs no acknowledgement of its own, which makes it a third of the price. It is
  * used only while the other end keeps confirming that they get through, and is kept until then, to
- * be sent again in the stream. After a loss the stream carries everything for a while.
+ * be sent again in the stream. After a loss the stream carries everything for a while, unless the
+ * datagram turns out to have been only late.
  */
 public final class RetransmitSender {
   /** With its headers this fits any path's packets. */
@@ -26,6 +28,9 @@ public final class RetransmitSender {
   }
 
   private record Sent(long number, byte[] payload) {}
+
+  /** A datagram that was asked for, and the lease that this has ended. */
+  private record Doubt(long number, long leasedUntilMs) {}
 
   private final Ways ways;
 
@@ -47,6 +52,7 @@ public final class RetransmitSender {
   private long leasedUntilMs = Time.MIN_TIME;
   private long pausedUntilMs = Time.MIN_TIME;
   private long nextTrialMs = Time.MIN_TIME;
+  private @Nullable Doubt doubt;
 
   public RetransmitSender(Ways ways) {
     this.ways = ways;
@@ -92,13 +98,25 @@ public final class RetransmitSender {
       return false;
     }
     forgetBefore(missing);
+    Doubt raised = new Doubt(missing, leasedUntilMs);
     keepToStream(nowMs);
+    doubt = raised;
     return true;
+  }
+
+  /** Goes back to datagrams if this one was all that spoke against them. */
+  void onFound(long number) {
+    if (doubt != null && doubt.number() == number) {
+      leasedUntilMs = doubt.leasedUntilMs();
+      pausedUntilMs = Time.MIN_TIME;
+      doubt = null;
+    }
   }
 
   /** Sends all that may not have arrived again, and no datagram for a while. */
   void keepToStream(long nowMs) {
     repeatAll();
+    doubt = null;
     leasedUntilMs = Time.MIN_TIME;
     pausedUntilMs = nowMs + LinkTimeouts.PROBE_MS;
   }

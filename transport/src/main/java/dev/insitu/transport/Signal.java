@@ -25,6 +25,9 @@ public sealed interface Signal {
   /** This one is awaited: later messages have come, or datagrams have stopped. */
   record Missing(long number) implements Signal {}
 
+  /** This one was awaited, and its datagram has come after all. From link format 25 on. */
+  record Found(long number) implements Signal {}
+
   /** The sender has stopped reading datagrams for a while, so all must go in the stream. */
   record Withdrawal() implements Signal {}
 
@@ -52,6 +55,9 @@ public sealed interface Signal {
     } else if (signal instanceof Missing missing) {
       out.writeByte('M');
       out.writeVarLong(missing.number());
+    } else if (signal instanceof Found found) {
+      out.writeByte('A');
+      out.writeVarLong(found.number());
     } else if (signal instanceof Refusal refusal) {
       out.writeByte('R');
       out.writeList(refusal.removedSites(), out::writeString);
@@ -75,6 +81,7 @@ public sealed interface Signal {
       case 'J' -> new Jump(in.readVarLong());
       case 'C' -> new Confirmation(in.readVarLong());
       case 'M' -> new Missing(in.readVarLong());
+      case 'A' -> new Found(in.readVarLong());
       case 'R' -> new Refusal(in.readList(in::readString));
       case 'S' -> new Sharding(in.readLong());
       case 'P' -> new Ping(false);

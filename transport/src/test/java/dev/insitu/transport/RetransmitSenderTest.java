@@ -12,6 +12,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Both ends of a connection, over a stream that lags and datagrams that stray. */
 class RetransmitSenderTest implements RetransmitSender.Ways {
@@ -122,13 +123,64 @@ class RetransmitSenderTest implements RetransmitSender.Ways {
         new DatagramLossDetector(
             reorderBuffer, () -> nowMs, (delayMs, task) -> timers.add(task), replies::add);
     for (boolean isRequest : List.of(true, false)) {
-      detector.onDatagram();
+      detector.onDatagram(0);
       detector.onRead(isRequest);
       nowMs += LinkTimeouts.SILENCE_MS;
       timers.remove().run();
 
       assertThat(replies).hasSize(isRequest ? 0 : 1);
     }
+  }
+
+  /** Its sender wakes from a stall, and beats before it reads that it was missed. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void onlyADatagramThatNeverComesMovesTheLinkToItsStream(boolean comes) {
+    ArrayDeque<Runnable> timers = new ArrayDeque<>();
+    DatagramLossDetector detector =
+        new DatagramLossDetector(
+            reorderBuffer, () -> nowMs, (delayMs, task) -> timers.add(task), replies::add);
+    int sent = beat(0, 10);
+    detector.onDatagram(sent - 1);
+    nowMs += LinkTimeouts.SILENCE_MS - 500;
+    send(sent++, true);
+    nowMs += 500;
+    timers.remove().run();
+    Datagram missed = inFlight.remove(0);
+    readReply();
+    if (comes) {
+      land(missed);
+      detector.onDatagram(missed.number());
+    }
+    settle();
+
+    streamed = 0;
+    sent = beat(sent, 20);
+    assertThat(streamed).isEqualTo(comes ? 0 : 20);
+    assertThat(received).containsExactlyElementsOf(IntStream.range(0, sent).boxed().toList());
+  }
+
+  @Test
+  void aLateDatagramDoesNotUndoAWithdrawal() {
+    int sent = beat(0, 10);
+    send(sent++, true);
+    assertThat(sender.repeatFrom(sent - 1, nowMs)).isTrue();
+    sender.keepToStream(nowMs);
+    sender.onFound(sent - 1);
+    settle();
+
+    streamed = 0;
+    beat(sent, 20);
+    assertThat(streamed).isEqualTo(20);
+  }
+
+  /** Returns the number of the next. */
+  private int beat(int first, int count) {
+    for (int beat = first; beat < first + count; beat++, nowMs += 500) {
+      send(beat, true);
+      settle();
+    }
+    return first + count;
   }
 
   @Test
@@ -185,6 +237,8 @@ class RetransmitSenderTest implements RetransmitSender.Ways {
       sender.confirm(confirmation.number(), nowMs);
     } else if (reply instanceof Signal.Missing missing) {
       sender.repeatFrom(missing.number(), nowMs);
+    } else if (reply instanceof Signal.Found found) {
+      sender.onFound(found.number());
     }
   }
 

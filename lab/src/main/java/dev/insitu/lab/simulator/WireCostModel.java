@@ -68,7 +68,7 @@ final class WireCostModel implements RetransmitSender.Ways {
     unchargedBytes += Datagrams.wireBytes(payload.length);
     reorderBuffer.fromDatagram(number, payload);
     reorderBuffer.confirmation(timeline.nowMs()).ifPresent(this::reply);
-    lossDetector.onDatagram();
+    lossDetector.onDatagram(number);
   }
 
   /** As nothing is lost, asking for what is missing costs bytes but changes nothing. */
