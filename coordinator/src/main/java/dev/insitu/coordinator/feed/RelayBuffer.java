@@ -30,6 +30,10 @@ final class RelayBuffer {
     return bytes;
   }
 
+  long unsentBytes() {
+    return unsent.stream().mapToLong(KeptStretch::bytes).sum();
+  }
+
   /** The oldest first. */
   Iterable<KeptStretch> unsent() {
     return unsent;

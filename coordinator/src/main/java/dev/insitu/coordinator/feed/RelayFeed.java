@@ -80,8 +80,8 @@ public final class RelayFeed implements StandbyFeed {
   /** By gateway, the seat with which its next burst begins. */
   private final Map<String, Integer> firstSeats = new HashMap<>();
 
-  /** At least what the buffers take. */
-  private long keptBytes;
+  /** At least what the buffers have yet to relay. What they have relayed is packed anyway. */
+  private long unsentBytes;
 
   private boolean standsBy;
   private long beat;
@@ -145,8 +145,8 @@ public final class RelayFeed implements StandbyFeed {
     if (mostBytes > 0) {
       KeptStretch kept = keep(stretch, nowMs);
       // Packing takes a tenth of the time that the link will, so a backlog hardly adds work.
-      kept = keptBytes + kept.bytes() > mostBytes / 2 ? kept.packed() : kept;
-      keptBytes += kept.bytes();
+      kept = unsentBytes + kept.bytes() > mostBytes / 4 ? kept.packed() : kept;
+      unsentBytes += kept.bytes();
       bufferOf(site).add(kept);
       // The standby waits for a page before it asks for the next.
       isDue |= stretch instanceof Message.Restatements it && it.page().last();
@@ -380,6 +380,7 @@ public final class RelayFeed implements StandbyFeed {
   /** A site that floods loses its own history, and no other's. */
   private void trim(long nowMs) {
     long allowedBytes = mostBytes;
+    long keptBytes;
     do {
       for (RelayBuffer buffer : buffers.values()) {
         buffer.trim(nowMs - KEPT_MS, allowedBytes);
@@ -387,5 +388,6 @@ public final class RelayFeed implements StandbyFeed {
       allowedBytes = allowedBytes * 3 / 4;
       keptBytes = buffers.values().stream().mapToLong(RelayBuffer::bytes).sum();
     } while (keptBytes > mostBytes);
+    unsentBytes = buffers.values().stream().mapToLong(RelayBuffer::unsentBytes).sum();
   }
 }
