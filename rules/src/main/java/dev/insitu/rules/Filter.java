@@ -5,6 +5,7 @@ import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
 
 import dev.insitu.rules.filters.Filters;
+import dev.insitu.rules.probability.numbers.Moments;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -144,6 +145,14 @@ public interface Filter {
     return mayHit(known, Unseen.of(unseen), work);
   }
 
+  /**
+   * False only if no hit can be made of some events whose {@link #moments} add up to these, and
+   * unseen ones of this weight at all sites together. It takes the same time for any number.
+   */
+  default boolean mayHit(Moments known, double unseenWeight) {
+    return known.mean() + unseenWeight >= 1 - 1e-9;
+  }
+
   /** A quick test of these known events, by the filter's own total alone. */
   default Headroom headroom(List<Event> known, WorkBudget work) {
     return Headroom.NONE;
@@ -163,6 +172,11 @@ public interface Filter {
   /** How much of a {@link #headroom} a relevant event uses up. */
   default double chance(Event event) {
     return 1;
+  }
+
+  /** What a relevant event adds to a total that is never less than the filter's own. */
+  default Moments moments(Event event, WorkBudget work) {
+    return new Moments(weight(event), 0, 0, 0, 0, 0);
   }
 
   /** The condition in words and numbers, for people. */

@@ -74,6 +74,11 @@ public final class UnfetchedEvents {
     return isUnknown || (hasAny && !rangesOf(site, timeMs).isEmpty());
   }
 
+  /** True only if none {@link #reach} any instant. */
+  public boolean areNone() {
+    return !isUnknown && !hasAny;
+  }
+
   /** The position of the site's last abridgeable block. All replicas agree on it. */
   long lastAbridgeable(String site) {
     return rowOf(site).getLast();

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -25,6 +26,8 @@ import org.jspecify.annotations.Nullable;
 public final class Allowances {
   /** One rule's allowances. What evaluations ask of them is worked out when the first does. */
   private static final class Levels {
+    static final int MOST_SETS = 16;
+
     record Announced(SiteId site, Steps allowance, long number) {}
 
     final BySeat<Announced> bySite;
@@ -38,6 +41,9 @@ public final class Allowances {
 
     /** How many of those have each allowance. */
     final Supplier<Map<Steps, Integer>> crowds = once(this::countCrowds);
+
+    /** The same among the sets of sites that were lately asked about. */
+    final Map<Set<SiteId>, Map<Steps, Integer>> among = new ConcurrentHashMap<>(0);
 
     Levels(BySeat<Announced> bySite, long announcements, double partOfHit) {
       this.announcements = announcements;
@@ -265,23 +271,26 @@ public final class Allowances {
     return of(rule).levels().crowds.get();
   }
 
-  /** The same without these sites. */
-  Map<Steps, Integer> crowdsWithout(LaneRule rule, Set<SiteId> sites) {
-    if (crowds(rule).isEmpty()) {
+  /** The same among some sites. Every evaluation asks it of the unheard ones. */
+  Map<Steps, Integer> crowdsAmong(LaneRule rule, Set<SiteId> sites) {
+    Levels levels = of(rule).levels();
+    if (sites.isEmpty() || crowds(rule).isEmpty()) {
       return Map.of();
+    } else if (levels.among.size() > Levels.MOST_SETS) {
+      levels.among.clear();
     }
-    Map<Steps, Integer> rest = new LinkedHashMap<>(crowds(rule));
-    for (SiteId site : sites) {
-      Steps allowance = of(rule, site);
-      if (allowance != null) {
-        leave(rest, allowance);
-      }
-    }
-    return rest;
-  }
-
-  private static void leave(Map<Steps, Integer> crowds, Steps allowance) {
-    crowds.computeIfPresent(allowance, (unused, count) -> count == 1 ? null : count - 1);
+    return levels.among.computeIfAbsent(
+        sites,
+        unused -> {
+          Map<Steps, Integer> counts = new LinkedHashMap<>();
+          for (SiteId site : sites) {
+            Steps allowance = of(rule, site);
+            if (allowance != null && !allowance.equals(Steps.NONE)) {
+              counts.merge(allowance, 1, Integer::sum);
+            }
+          }
+          return counts;
+        });
   }
 
   int opened(LaneRule rule) {

@@ -135,14 +135,10 @@ public record EvaluationContext(
   }
 
   /**
-   * The same for a shard if these slow sites are unheard as well, so that the others alone set the
-   * watermark. Under SETTLE, a missing event could make a match.
+   * The context of a shard in which those sites and these slow ones are unheard as well, so that
+   * the others alone set the watermark.
    */
-  public @Nullable EvaluationContext withoutSlow(LaneRule rule, Set<SiteId> some, int shard) {
-    if (rule.isPreparing() || rule.rule().waitsForAllSites() || rule.rule().settles()) {
-      return null;
-    }
-    Set<SiteId> leftOut = allowances.leftOut(rule);
+  public EvaluationContext withoutSlow(Set<SiteId> leftOut, Set<SiteId> some, int shard) {
     List<SiteId> without = new ArrayList<>();
     long beat = Math.floorDiv(nowMs + Time.EARLIEST_MS, beatMs);
     long previewed = beat;
@@ -157,21 +153,24 @@ public record EvaluationContext(
         missing |= position.recovering();
       }
     }
-    EvaluationContext rest =
-        new EvaluationContext(
-                nowMs,
-                beatMs,
-                lane,
-                covered,
-                allowances,
-                positions,
-                beat,
-                previewed,
-                new SiteSet(without),
-                slow,
-                missing)
-            .forShard(shard);
-    return rest.hasWatermark() && rest.keepsUp(rule) ? rest : null;
+    return new EvaluationContext(
+            nowMs,
+            beatMs,
+            lane,
+            covered,
+            allowances,
+            positions,
+            beat,
+            previewed,
+            new SiteSet(without),
+            slow,
+            missing)
+        .forShard(shard);
+  }
+
+  /** Whether this is a try {@link #withoutSlow} sites. Such a try lists nothing as pending. */
+  public boolean leavesOutSlow() {
+    return slow.stream().anyMatch(unheard::contains);
   }
 
   /** The context in which just these sites are unheard. */

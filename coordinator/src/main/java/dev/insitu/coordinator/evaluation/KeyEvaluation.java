@@ -139,7 +139,10 @@ public final class KeyEvaluation {
     try {
       decideAmongHeard();
       pending = pending();
-      if (pending != null && !member.isPreparing() && !planner.hasUrgentPull()) {
+      if (pending != null
+          && !member.isPreparing()
+          && !planner.hasUrgentPull()
+          && !context.leavesOutSlow()) {
         pullHeld(pending);
       }
     } catch (WorkBudget.Exceeded overrun) {

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.evaluation;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -18,8 +19,10 @@ import java.util.Objects;
  * What is known of one key, under one rule, in some span of event time. Immutable.
  *
  * @param events the pushed events, whichever rules they count for, in time order
- * @param ownCeilings of the sites that have spoken of the key, or are unheard. Each of the others
- *     has just its allowance.
+ * @param ownCeilings of the sites that have spoken of the key, and of some that are unheard. Each
+ *     of the others has just its allowance.
+ * @param parties how many sites have spoken of it
+ * @param heardParties how many of those are heard
  * @param marks those of the unheard sites that meet the span
  * @param readPosition how many blocks of the log those are from
  */
@@ -29,6 +32,8 @@ public record KeySnapshot(
     EvaluationContext context,
     List<PushedEvent> events,
     Map<SiteId, Steps> ownCeilings,
+    int parties,
+    int heardParties,
     List<Mark> marks,
     long readPosition,
     boolean waitsForAllSites) {
@@ -42,41 +47,61 @@ public record KeySnapshot(
       EvaluationContext context) {
     List<PushedEvent> events =
         PushedEvent.merged(
-            PushedEvent.between(state.events(), span.firstMs(), span.lastMs()), recovered);
+            PushedEvent.between(state.eventsFrom(span.firstMs()), span.firstMs(), span.lastMs()),
+            recovered);
+    int heardParties = 0;
+    for (KeyState.Party party : state.parties()) {
+      heardParties += context.hears(party.site) ? 1 : 0;
+    }
     return new KeySnapshot(
         state.key,
         rule,
         context.forKey(rule, state.key),
         events,
         ownCeilings(state, rule, span, context),
+        state.parties().size(),
+        heardParties,
         List.of(),
         0,
         rule.rule().waitsForAllSites());
   }
 
+  /**
+   * A site that is cut off can't push what passes its ceiling, so one that has sent an event is
+   * taken to hold a few more. Of a key that a crowd of sites has, none is likely to hold much.
+   */
+  public static int roomWhenCutOff(LaneRule rule, int parties) {
+    return Math.min(rule.roomForAFew(), WeightLevel.atMost(4.0 / Math.max(1, parties)));
+  }
+
   public KeySnapshot waitingForAll(boolean waits) {
-    return new KeySnapshot(key, rule, context, events, ownCeilings, marks, readPosition, waits);
+    return with(ownCeilings, marks, readPosition, waits);
   }
 
   /** Where only a mark tells of a site's events, they may weigh anything. */
-  public KeySnapshot withMarks(List<Mark> ofUnheard, long position) {
-    if (ofUnheard.isEmpty()) {
-      return new KeySnapshot(
-          key, rule, context, events, ownCeilings, ofUnheard, position, waitsForAllSites);
-    }
-    Map<SiteId, Steps> raised = new LinkedHashMap<>(ownCeilings);
-    for (SiteId site : context.unheard()) {
-      for (Mark mark : ofUnheard) {
-        if (mark.site().equals(site.name())
-            && context.lacksReports(site, key)
-            && !(hasEvent(site, mark.firstMs()) && hasEvent(site, mark.lastMs()))) {
-          Steps ceiling = raised.getOrDefault(site, Steps.NONE);
-          raised.put(site, ceiling.set(mark.firstMs(), mark.lastMs() + 1, WeightLevel.UNLIMITED));
-        }
+  public KeySnapshot withMarks(List<Mark> ofUnheard, long position, SiteIds sites) {
+    Map<SiteId, Steps> raised =
+        ofUnheard.isEmpty() ? ownCeilings : new LinkedHashMap<>(ownCeilings);
+    for (Mark mark : ofUnheard) {
+      SiteId site = sites.named(mark.site());
+      if (site != null
+          && context.lacksReports(site, key)
+          && !(hasEvent(site, mark.firstMs()) && hasEvent(site, mark.lastMs()))) {
+        Steps ceiling = raised.getOrDefault(site, ceilingOf(site));
+        raised.put(site, ceiling.set(mark.firstMs(), mark.lastMs() + 1, WeightLevel.UNLIMITED));
       }
     }
+    return with(raised, ofUnheard, position, waitsForAllSites);
+  }
+
+  private KeySnapshot with(Map<SiteId, Steps> own, List<Mark> known, long position, boolean waits) {
     return new KeySnapshot(
-        key, rule, context, events, raised, ofUnheard, position, waitsForAllSites);
+        key, rule, context, events, own, parties, heardParties, known, position, waits);
+  }
+
+  public Steps ceilingOf(SiteId site) {
+    Steps own = ownCeilings.get(site);
+    return own != null ? own : allowanceOf(site, rule, context);
   }
 
   private boolean hasEvent(SiteId site, long timeMs) {
@@ -98,13 +123,9 @@ public record KeySnapshot(
   /** Whether one site is among those. After a broadcast, a key has all sites for its parties. */
   public static boolean mayHoldUnseen(
       SiteId site, KeyState state, LaneRule rule, Span span, EvaluationContext context) {
-    Steps ceiling = allowanceOf(site, rule, context);
-    for (KeyState.Party party : state.parties()) {
-      if (party.site.equals(site)) {
-        ceiling = ceilingOf(party, rule, span, context);
-        break;
-      }
-    }
+    KeyState.Party party = state.party(site);
+    Steps ceiling =
+        party == null ? allowanceOf(site, rule, context) : ceilingOf(party, rule, span, context);
     return ceiling.highest(span.firstMs(), span.lastMs()) > WeightLevel.NONE;
   }
 
@@ -122,11 +143,16 @@ public record KeySnapshot(
     return ceilings;
   }
 
-  private static Map<SiteId, Steps> ownCeilings(
+  static Map<SiteId, Steps> ownCeilings(
       KeyState state, LaneRule rule, Span span, EvaluationContext context) {
     Map<SiteId, Steps> ceilings = new LinkedHashMap<>();
-    for (SiteId site : context.unheard()) {
-      ceilings.put(site, allowanceOf(site, rule, context));
+    // A comparison goes by where each site is. Otherwise only an unknown allowance needs a name.
+    if (rule.comparison() != null || context.allowances().opened(rule) < context.covered().size()) {
+      for (SiteId site : context.unheard()) {
+        if (rule.comparison() != null || context.allowances().of(rule, site) == null) {
+          ceilings.put(site, allowanceOf(site, rule, context));
+        }
+      }
     }
     for (KeyState.Party party : state.parties()) {
       ceilings.put(party.site, ceilingOf(party, rule, span, context));

@@ -237,8 +237,7 @@ public final class PullPlanner {
 
   /** Whether many sites have a part in a count. */
   private boolean isCrowd() {
-    return member.isTight()
-        && input.key().ownCeilings().size() - context.unheard().size() > FEW_CLAIMANTS;
+    return member.isTight() && input.key().heardParties() > FEW_CLAIMANTS;
   }
 
   private int highestAllowance() {

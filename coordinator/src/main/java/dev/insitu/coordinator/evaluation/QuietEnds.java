@@ -1,7 +1,9 @@
 package dev.insitu.coordinator.evaluation;
 
 import dev.insitu.alertlog.records.AlertedEnds;
+import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -15,9 +17,13 @@ public final class QuietEnds {
   private final long quietMs;
 
   public QuietEnds(KeyEvaluation.Input input) {
-    logged = input.alerted();
-    raised = new TreeSet<>(input.proposed());
-    quietMs = input.key().rule().rule().quietMs();
+    this(input.alerted(), input.proposed(), input.key().rule());
+  }
+
+  public QuietEnds(AlertedEnds logged, List<Long> proposed, LaneRule rule) {
+    this.logged = logged;
+    this.raised = new TreeSet<>(proposed);
+    this.quietMs = rule.rule().quietMs();
   }
 
   public void add(long alertedEndMs) {

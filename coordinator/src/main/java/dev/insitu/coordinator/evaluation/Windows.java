@@ -16,7 +16,7 @@ import dev.insitu.rules.probability.totals.EventSeries;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -33,13 +33,6 @@ public final class Windows {
   static final long UNITS_PER_EVENT = 50;
 
   private static final int SHORTEST_TAIL = 32;
-
-  /** What one site may hold unseen, or each of some that have said nothing of the key. */
-  private record Ceiling(@Nullable SiteId site, Steps steps, int sites) {
-    int highest(Span span) {
-      return steps.highest(span.firstMs(), span.lastMs());
-    }
-  }
 
   private final LaneRule member;
   private final long withinMs;
@@ -91,27 +84,21 @@ public final class Windows {
   private static List<Ceiling> ceilingsOf(KeySnapshot key, Span span, List<PushedEvent> known) {
     EvaluationContext context = key.context();
     LaneRule member = key.rule();
-    Map<SiteId, Steps> more = new HashMap<>();
-    for (PushedEvent pushed : context.unheard().isEmpty() ? List.<PushedEvent>of() : known) {
-      if (!context.hears(pushed.site())) {
-        // A site that is cut off can't push what passes its ceiling, so it may hold a few more.
-        Steps few =
-            Steps.NONE.raise(
-                Time.floor(pushed.timeMs()),
-                Time.ceil(pushed.timeMs() + member.withinMs()),
-                member.roomForAFew());
-        more.merge(pushed.site(), few, Steps::max);
+    Map<SiteId, Steps> own = key.ownCeilings();
+    if (!context.unheard().isEmpty()) {
+      own = new LinkedHashMap<>(own);
+      int room = KeySnapshot.roomWhenCutOff(member, key.parties());
+      for (PushedEvent pushed : known) {
+        if (!context.hears(pushed.site())) {
+          long untilMs = Time.ceil(pushed.timeMs() + member.withinMs());
+          own.put(
+              pushed.site(),
+              own.getOrDefault(pushed.site(), key.ceilingOf(pushed.site()))
+                  .raise(Time.floor(pushed.timeMs()), untilMs, room));
+        }
       }
     }
-    List<Ceiling> ceilings = new ArrayList<>();
-    context
-        .allowances()
-        .crowdsWithout(member, key.ownCeilings().keySet())
-        .forEach((allowance, sites) -> ceilings.add(new Ceiling(null, allowance, sites)));
-    key.ownCeilings()
-        .forEach(
-            (site, own) ->
-                ceilings.add(new Ceiling(site, own.max(more.getOrDefault(site, Steps.NONE)), 1)));
+    List<Ceiling> ceilings = Ceiling.ofAll(own, member, context);
     ceilings.removeIf(ceiling -> ceiling.highest(span) == WeightLevel.NONE);
     return ceilings;
   }
@@ -198,7 +185,7 @@ public final class Windows {
       return this;
     }
     List<Ceiling> heard = new ArrayList<>(ceilings);
-    return heard.removeIf(ceiling -> ceiling.site() != null && !context.hears(ceiling.site()))
+    return heard.removeIf(ceiling -> !ceiling.isHeard())
         ? new Windows(member, known, events, heard, cap, context, work)
         : this;
   }
@@ -223,10 +210,7 @@ public final class Windows {
                 it ->
                     site != null && site.equals(it.site())
                         ? it
-                        : new Ceiling(
-                            it.site(),
-                            it.steps().lower(fromMs, Time.MAX_TIME, WeightLevel.NONE),
-                            it.sites()))
+                        : it.with(it.steps().lower(fromMs, Time.MAX_TIME, WeightLevel.NONE)))
             .toList();
     return new Windows(member, known, events, cut, cap, context, work);
   }

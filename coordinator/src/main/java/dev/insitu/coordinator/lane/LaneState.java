@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One lane in one shard: what is known of each key, and how statements change that. */
@@ -58,22 +57,13 @@ public final class LaneState {
   private final LeftoverEvictor leftovers;
   private final DecidedFloods floods;
   private final SlowSites slowSites;
+  private final Doubts doubts;
   private final PullPacer pacer = new PullPacer(this);
 
   private EvaluationContext context;
-  private ClaimScreen screen;
 
   /** By rule id, when this shard saw its last lag begin. */
   private final Map<Integer, Long> lagBeganMs = new HashMap<>(0);
-
-  /** Whether some unheard site may have said things that never came here. */
-  private boolean lacksAnUnheardSite;
-
-  /** Whether one of those will restate its keys. Reports that come late open theirs anyway. */
-  private boolean awaitsAnUnheardSitesScan;
-
-  /** Whether {@link #mayLackSentEvents} holds for any rule. Null until that is asked. */
-  private @Nullable Boolean anyMayLackSentEvents;
 
   /** How late pushed events have lately been. It fades as fast as time passes. */
   private long latenessMs;
@@ -99,7 +89,6 @@ public final class LaneState {
       @Nullable LaneState earlier) {
     this.context = context;
     this.roster = environment.sites().roster();
-    this.screen = new ClaimScreen(context, roster);
     this.memory = environment.memory();
     this.store =
         earlier != null
@@ -112,7 +101,7 @@ public final class LaneState {
     this.unheardEvents = unheardEvents;
     this.coverage = coverage;
     this.open = new OpenKeys(this, store);
-    noteLackedSites();
+    this.doubts = new Doubts(this, environment, recorder.shard());
     this.leftovers = new LeftoverEvictor(this, store);
     this.floods = earlier != null ? earlier.floods : new DecidedFloods();
     if (earlier != null) {
@@ -164,15 +153,8 @@ public final class LaneState {
       }
       lagBeganMs.keySet().removeIf(id -> later.lane().member(id) == null);
     }
-    boolean isSame = before == later.lane() && context.allowances() == later.allowances();
-    boolean lacked = lacksAnUnheardSite;
-    boolean hearsSame = context.unheard().equals(later.unheard());
     context = later;
-    screen = isSame ? screen : new ClaimScreen(later, roster);
-    noteLackedSites();
-    if (!isSame || !hearsSame || lacked != lacksAnUnheardSite) {
-      anyMayLackSentEvents = null;
-    }
+    doubts.update(later);
     if (before != later.lane()) {
       leftovers.onChanged(before);
       unheardEvents.onChanged(later.lane());
@@ -210,6 +192,10 @@ public final class LaneState {
 
   public ClaimRebalancer rebalancer() {
     return rebalancer;
+  }
+
+  public Doubts doubts() {
+    return doubts;
   }
 
   public SlowSites slowSites() {
@@ -371,7 +357,7 @@ public final class LaneState {
     }
     if (coverage.isLoading()
         && deferred.mayContain(head.key())
-        && !rulesInDoubt(state, deferred.ends()).isEmpty()) {
+        && !doubts.rulesOf(state, deferred.ends()).isEmpty()) {
       key = open.reopen(head.key(), deferred.ends(), deferred.sinceBeat());
       noteGain(state, GAIN_OF_A_CEILING);
       if (deferred.isLive()) {
@@ -411,7 +397,7 @@ public final class LaneState {
     return restated.size() == 2
         && restated.get(1) instanceof Statement.Claim claim
         && DeferredClaims.isLight(claim, state.parties().size(), context)
-        && rulesInDoubt(state, endsOf(claim).hull(endsOf(restated.get(0)))).isEmpty();
+        && doubts.rulesOf(state, endsOf(claim).hull(endsOf(restated.get(0)))).isEmpty();
   }
 
   private void take(ShardBatch.Statements from, List<Statement.OfKey> own) {
@@ -433,17 +419,18 @@ public final class LaneState {
         pacer.onAnswer(from.site(), answer.rule(), state);
       } else if (statement instanceof Statement.Claim claim
           && from.kind() == ShardBatch.Kind.NEWS) {
-        rebalancer.shrinkClaims(claim, state, context);
+        rebalancer.shrinkClaims(from.site(), claim, state, context);
       }
     }
+    List<LaneRule> borneOn = doubts.rulesBorneOn(from, own);
     if (isReopenedAlready(from, own)) {
       if (key == null) {
         store.close(state, evictBeforeMs());
       }
-    } else if (key == null && areHarmless(state, own, from)) {
+    } else if (key == null && areHarmless(state, own, from, borneOn)) {
       store.close(state, evictBeforeMs());
     } else {
-      open.onStatements(from, own);
+      open.onStatements(from, own, borneOn);
       if (!coverage.isComplete(state.key)) {
         own.forEach(statement -> noteGain(state, gainOf(state, statement)));
       }
@@ -485,7 +472,10 @@ public final class LaneState {
    * among the {@link DeferredClaims}.
    */
   private boolean areHarmless(
-      KeyState state, List<Statement.OfKey> own, ShardBatch.Statements from) {
+      KeyState state,
+      List<Statement.OfKey> own,
+      ShardBatch.Statements from,
+      List<LaneRule> borneOn) {
     Statement.Claim claim =
         own.size() == 1 && own.get(0) instanceof Statement.Claim lone ? lone : null;
     boolean isNews = from.kind() == ShardBatch.Kind.NEWS || from.kind() == ShardBatch.Kind.ANSWERS;
@@ -506,7 +496,7 @@ public final class LaneState {
     if (ends != null) {
       ends = ends.within(context.horizonMs(), Time.MAX_TIME - 1);
       WorkBudget work = WorkBudget.of(UNITS_AT_ONCE);
-      if (ends.isEmpty() || !rulesInDoubt(state, ends, lane().members(), () -> work).isEmpty()) {
+      if (ends.isEmpty() || !doubts.rulesOf(state, ends, borneOn, () -> work).isEmpty()) {
         return false;
       }
     }
@@ -624,82 +614,8 @@ public final class LaneState {
   }
 
   /** Whether an unheard site has sent an event of the key in this span that the rule reads. */
-  private boolean isMarked(String key, LaneRule rule, Span span) {
+  boolean isMarked(String key, LaneRule rule, Span span) {
     return unheardEvents.isMarked(key, rule, span, context);
-  }
-
-  /**
-   * The rules that answer for some of these ends, and that the key's weight alone does not clear.
-   */
-  List<LaneRule> rulesInDoubt(KeyState state, Span ends) {
-    return rulesInDoubt(state, ends, lane().members());
-  }
-
-  /** Those of them that are among these. Weighing also tells whether the key is notable. */
-  public List<LaneRule> rulesInDoubt(String key, Span ends, List<LaneRule> rules) {
-    Span evaluated = ends.within(context.horizonMs(), Time.MAX_TIME - 1);
-    return evaluated.isEmpty()
-        ? List.of()
-        : store.weigh(key, state -> rulesInDoubt(state, evaluated, rules));
-  }
-
-  public List<LaneRule> rulesInDoubt(KeyState state, Span ends, List<LaneRule> rules) {
-    return rulesInDoubt(state, ends, rules, () -> WorkBudget.of(KeyWeigher.MOST_UNITS));
-  }
-
-  private List<LaneRule> rulesInDoubt(
-      KeyState state, Span ends, List<LaneRule> rules, Supplier<WorkBudget> budgets) {
-    Span span = ends.events(lane().withinMs());
-
-    KeyWeigher.noteSharedClaims(state, lane(), span.firstMs());
-    if (awaitsAnUnheardSitesScan) {
-      coverage.deferred().addKey(state.key, ends);
-    }
-    boolean mayBeMarked = anyMayLackSentEvents() && unheardEvents.knowsOf(state.key, span, context);
-    List<LaneRule> near = mayBeMarked ? lane().members() : screen.rulesToWeigh(state, span);
-    List<LaneRule> doubted = new ArrayList<>(0);
-    for (LaneRule rule : among(rules, near)) {
-      Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
-      if (!own.isEmpty()
-          && (!isPlainlyClear(state, rule, own, budgets.get())
-              || (mayBeMarked
-                  && mayLackSentEvents(rule)
-                  && isMarked(state.key, rule, own.events(rule.withinMs()))))) {
-        doubted.add(rule);
-      }
-    }
-    return doubted;
-  }
-
-  private List<LaneRule> among(List<LaneRule> some, List<LaneRule> others) {
-    int all = lane().members().size();
-    if (some.size() == all || others.size() == all) {
-      return some.size() == all ? others : some;
-    }
-    List<LaneRule> both = new ArrayList<>(others);
-    both.removeIf(rule -> !some.contains(rule));
-    return both;
-  }
-
-  private boolean anyMayLackSentEvents() {
-    if (anyMayLackSentEvents == null) {
-      anyMayLackSentEvents = lane().members().stream().anyMatch(this::mayLackSentEvents);
-    }
-    return anyMayLackSentEvents;
-  }
-
-  /** Whether the keys' states may neither have nor bound some event that an unheard site sent. */
-  private boolean mayLackSentEvents(LaneRule rule) {
-    return lacksAnUnheardSite || context.isUncheckedWhereUnheard(rule);
-  }
-
-  private void noteLackedSites() {
-    int shard = recorder.shard();
-    lacksAnUnheardSite =
-        context.unheard().stream().anyMatch(site -> context.lacksReports(site, shard));
-    awaitsAnUnheardSitesScan =
-        lacksAnUnheardSite
-            && context.unheard().stream().anyMatch(it -> context.positionOf(it).owesScan(shard));
   }
 
   /** The key's first undecided end, or {@link Time#MAX_TIME}. */
@@ -734,19 +650,6 @@ public final class LaneState {
           .min(Comparator.comparingInt(SiteId::seat))
           .ifPresent(state::addParty);
     }
-  }
-
-  private boolean isPlainlyClear(KeyState state, LaneRule rule, Span ends, WorkBudget work) {
-    double allowed = context.allowedPartOfHit(rule);
-    for (int i = 0; i < state.parties().size() && !context.unheard().isEmpty(); i++) {
-      KeyState.Party party = state.parties().get(i);
-      if (party.hasEvents() && !context.hears(party.site)) {
-        // A site that is cut off can't push what passes its ceiling, so it may hold a few more.
-        allowed += rule.partOfHit(rule.roomForAFew());
-      }
-    }
-    return KeyWeigher.isPlainlyClear(
-        state, lane().allowances(rule, roster), rule, ends, allowed, work);
   }
 
   /** Drops what no window that is still evaluated can hold. */

@@ -14,6 +14,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Timeouts;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -100,11 +101,20 @@ public final class Obligation {
   /** The slow sites that it then leaves out too. */
   public Set<SiteId> goesOnWithout = Set.of();
 
+  /**
+   * The slow sites that take part in all of its windows, so that no try without the others can get
+   * further before these have reached its beat. Null if that is not known.
+   */
+  public @Nullable Set<SiteId> awaitedSlow;
+
   /** The sites that were slow at its last evaluation, if that tried to do without them. */
   Set<SiteId> triedWithout = Set.of();
 
   /** Whether such a try has just ended in the background, and in vain. */
   boolean needsSlowSites;
+
+  /** Of a large key, its {@link SlowSites#watermarks} when its last evaluation began. */
+  public List<Long> evaluatedAt = List.of();
 
   /** Tells under which rules and unheard sites its pending ends were listed. It is 0 if never. */
   public int listedEpoch;

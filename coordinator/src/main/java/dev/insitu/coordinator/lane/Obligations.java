@@ -9,6 +9,8 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.IntAVLTreeSet;
+import it.unimi.dsi.fastutil.ints.IntSortedSet;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.EnumMap;
@@ -51,8 +53,23 @@ public final class Obligations {
     final SortedQueue<Obligation> byBeat = new SortedQueue<>();
     final SortedQueue<Obligation> byLag = new SortedQueue<>();
 
+    Rows() {
+      for (Blocker blocker : Blocker.values()) {
+        byBlocker.put(blocker, new SortedQueue<>());
+      }
+    }
+
     SortedQueue<Obligation> of(Blocker blocker) {
-      return byBlocker.computeIfAbsent(blocker, unused -> new SortedQueue<>());
+      return Objects.requireNonNull(byBlocker.get(blocker));
+    }
+
+    boolean isEmpty() {
+      for (SortedQueue<Obligation> queue : byBlocker.values()) {
+        if (queue.size() > 0) {
+          return false;
+        }
+      }
+      return true;
     }
   }
 
@@ -60,6 +77,10 @@ public final class Obligations {
 
   private final LaneState lane;
   private final Int2ObjectMap<Rows> byRule = new Int2ObjectLinkedOpenHashMap<>();
+
+  /** The ids of the rules that may owe something. Of hundreds, those are a few. */
+  private final IntSortedSet owing = new IntAVLTreeSet();
+
   private final SortedQueue<Obligation> timers = new SortedQueue<>();
 
   /**
@@ -129,6 +150,7 @@ public final class Obligations {
 
   private void index(Obligation owed, long beat, long atMs) {
     Rows rows = rows(owed.rule);
+    owing.add(owed.rule);
     long lagMs = owed.behindSinceMs;
     owed.byBlocker =
         SortedQueue.move(owed.byBlocker, rows.of(owed.blocker()), owed.owedSinceMs(), owed);
@@ -178,7 +200,8 @@ public final class Obligations {
   /** Wakes those whose beat or timeout has come. Call it when the beat or a watermark has moved. */
   public void wakeExpected(Consumer<Obligation> wake) {
     EvaluationContext context = lane.context();
-    for (LaneRule rule : context.lane().members()) {
+    owing.removeIf((int rule) -> rows(rule).isEmpty());
+    for (LaneRule rule : owingRules()) {
       Rows rows = rows(rule.id());
       if (rows.byBeat.size() > 0) {
         long beat = context.forRule(rule).asOfBeat();
@@ -213,12 +236,10 @@ public final class Obligations {
 
   /** Forgets the rules that have left the lane, once they owe nothing. */
   public void forgetEndedRules() {
+    owing.removeIf((int rule) -> rows(rule).isEmpty());
     byRule
-        .int2ObjectEntrySet()
-        .removeIf(
-            rule ->
-                lane.lane().member(rule.getIntKey()) == null
-                    && rule.getValue().byBlocker.values().stream().allMatch(it -> it.size() == 0));
+        .keySet()
+        .removeIf((int rule) -> lane.lane().member(rule) == null && !owing.contains(rule));
   }
 
   // Turns.
@@ -253,6 +274,11 @@ public final class Obligations {
   }
 
   // Queries.
+
+  /** The members under which something may be owed. */
+  List<LaneRule> owingRules() {
+    return owing.intStream().mapToObj(lane.lane()::member).filter(Objects::nonNull).toList();
+  }
 
   /** How many of a class wait for their turn. */
   public int due(WorkClass workClass) {
@@ -316,7 +342,7 @@ public final class Obligations {
   /** Those of every rule, lazily. */
   public Stream<Obligation> waitingFor(Blocker... blockers) {
     return Arrays.stream(blockers)
-        .flatMap(blocker -> byRule.values().stream().map(rows -> rows.of(blocker)))
+        .flatMap(blocker -> owing.intStream().mapToObj(rule -> rows(rule).of(blocker)))
         .toList()
         .stream()
         .flatMap(SortedQueue::all);

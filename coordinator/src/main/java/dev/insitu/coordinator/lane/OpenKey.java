@@ -17,6 +17,7 @@ import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.objects.Object2DoubleArrayMap;
 import it.unimi.dsi.fastutil.objects.Object2DoubleMap;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -47,6 +48,9 @@ public final class OpenKey {
    * An alert on its way into the log. Until its ticket is done, it stands like one that is there.
    */
   public record Proposed(String rule, long endMs, AlertProposer.Ticket ticket) {}
+
+  /** Some value of {@link #fresh}, and the ids of the only rules that those ends are open under. */
+  private record FreshUnder(Span ends, BitSet rules) {}
 
   public static final long NO_BEAT = Long.MAX_VALUE;
 
@@ -82,6 +86,9 @@ public final class OpenKey {
 
   /** The ends of the windows that new statements bear on. */
   public @Nullable Span fresh;
+
+  /** It is void once anything else has set those, which are then open under all rules. */
+  private @Nullable FreshUnder freshUnder;
 
   /**
    * The ends that pulled events bear on. They were ruled out, but the sites now have room for more
@@ -235,6 +242,28 @@ public final class OpenKey {
   /** It is part of a flood, however short the reports were that told of it. */
   public void countAsBulk() {
     origin = origin == Origin.SHORT_REPORT ? Origin.BULK : origin;
+  }
+
+  /** Adds {@link #fresh} ends under some rules, or under all if those are null. */
+  void addFresh(Span ends, @Nullable List<LaneRule> rules) {
+    BitSet ids = rules == null ? null : fresh == null ? new BitSet() : freshRules();
+    fresh = new Span(ends.firstMs(), ends.lastMs()).hull(fresh);
+    freshUnder = null;
+    if (rules != null && ids != null) {
+      rules.forEach(rule -> ids.set(rule.id()));
+      freshUnder = new FreshUnder(fresh, ids);
+    }
+  }
+
+  /** Whether the {@link #fresh} ends, if there are any, are open under this rule. */
+  public boolean isFreshUnder(LaneRule rule) {
+    BitSet ids = freshRules();
+    return ids == null || ids.get(rule.id());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Equal ends may have been opened anew.
+  private @Nullable BitSet freshRules() {
+    return freshUnder != null && freshUnder.ends() == fresh ? freshUnder.rules() : null;
   }
 
   void noteOpened(Span ends) {

@@ -79,16 +79,21 @@ public final class OpenKeys {
     bySeat.addTo(sums);
   }
 
-  /** Opens the key of some statements that have been applied to its state. */
-  void onStatements(ShardBatch.Statements from, List<Statement.OfKey> own) {
+  /** Opens the key of some statements that have been applied to its state, under these rules. */
+  void onStatements(ShardBatch.Statements from, List<Statement.OfKey> own, List<LaneRule> rules) {
     OpenKey key = open(own.get(0).key(), OpenKey.Origin.REPLAY);
     key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
     key.hasStatements = true;
-    own.forEach(statement -> onStatement(key, from, statement));
+    List<LaneRule> only = rules.size() < lane.lane().members().size() ? rules : null;
+    own.forEach(statement -> onStatement(key, from, statement, only));
     wake(key);
   }
 
-  private void onStatement(OpenKey key, ShardBatch.Statements from, Statement.OfKey statement) {
+  private void onStatement(
+      OpenKey key,
+      ShardBatch.Statements from,
+      Statement.OfKey statement,
+      @Nullable List<LaneRule> only) {
     ShardBatch.Kind kind = from.kind();
     if (statement instanceof Statement.Resend resend) {
       addFresh(key, Span.from(resend.changedFromMs()));
@@ -96,7 +101,7 @@ public final class OpenKeys {
         key.fetch.answeredBy(from.site());
       }
     } else if (kind != ShardBatch.Kind.RESTATED) {
-      addNews(key, from, statement);
+      addNews(key, from, statement, only);
     }
     key.noteCause(causeOf(from, statement));
   }
@@ -127,7 +132,11 @@ public final class OpenKeys {
     };
   }
 
-  private void addNews(OpenKey key, ShardBatch.Statements from, Statement.OfKey statement) {
+  private void addNews(
+      OpenKey key,
+      ShardBatch.Statements from,
+      Statement.OfKey statement,
+      @Nullable List<LaneRule> only) {
     Span ends = lane.endsOf(statement);
     if (statement instanceof Statement.Push
         && from.kind() == ShardBatch.Kind.ANSWERS
@@ -136,7 +145,7 @@ public final class OpenKeys {
       key.recheck = ends.hull(key.recheck);
       key.noteOpened(ends);
     } else {
-      addFresh(key, ends);
+      addFresh(key, ends, only);
       Obligation owed = statement instanceof Statement.Limit limit ? key.of(limit.rule()) : null;
       if (owed != null && owed.pull != null) {
         owed.pull.requests.answeredBy(from.site());
@@ -219,8 +228,12 @@ public final class OpenKeys {
   }
 
   private static void addFresh(OpenKey key, Span ends) {
+    addFresh(key, ends, null);
+  }
+
+  private static void addFresh(OpenKey key, Span ends, @Nullable List<LaneRule> only) {
     if (ends.firstMs() < Time.MAX_TIME) {
-      key.fresh = ends.hull(key.fresh);
+      key.addFresh(ends, only);
       key.news = ends.hull(key.news);
       key.noteOpened(ends);
       key.noteCause(OpenKey.Origin.REPLAY);

@@ -9,13 +9,15 @@ import dev.insitu.coordinator.work.BackgroundWork;
 import dev.insitu.coordinator.work.Blocker;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.WorkBudget;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,10 +30,10 @@ public final class SlowSites {
   private final LaneState lane;
   private final int shard;
 
-  private record Choice(int rule, Set<SiteId> slow) {}
+  private record Choice(Set<SiteId> leftOut, Set<SiteId> slow) {}
 
   // Each of these takes a walk over all sites, and many keys need the same few.
-  private final Map<Choice, Optional<EvaluationContext>> made = new HashMap<>(0);
+  private final Map<Choice, EvaluationContext> made = new HashMap<>(0);
   private @Nullable EvaluationContext madeOf;
 
   SlowSites(LaneState lane, int shard) {
@@ -49,10 +51,15 @@ public final class SlowSites {
       madeOf = context;
       made.clear();
     }
-    return made.computeIfAbsent(
-            new Choice(rule.id(), slow),
-            unused -> Optional.ofNullable(context.withoutSlow(rule, slow, shard)))
-        .orElse(null);
+    // Under SETTLE, a missing event could make a match.
+    if (rule.isPreparing() || rule.rule().waitsForAllSites() || rule.rule().settles()) {
+      return null;
+    }
+    EvaluationContext rest =
+        made.computeIfAbsent(
+            new Choice(context.allowances().leftOut(rule), slow),
+            choice -> context.withoutSlow(choice.leftOut(), choice.slow(), shard));
+    return rest.hasWatermark() && rest.keepsUp(rule) ? rest : null;
   }
 
   /**
@@ -61,6 +68,7 @@ public final class SlowSites {
    */
   public List<Set<SiteId>> takeChoices(Obligation owed, LaneRule rule, Span ends) {
     Set<SiteId> slow = lane.context().slow();
+    owed.awaitedSlow = null;
     if (owed.needsSlowSites) {
       owed.needsSlowSites = false;
       owed.triedWithout = slow;
@@ -74,13 +82,34 @@ public final class SlowSites {
     if (!isHeldUp) {
       return List.of(Set.of());
     }
-    Span first = new Span(ends.firstMs(), ends.firstMs());
-    return Stream.of(
-            slow,
-            withoutPartIn(owed.key.state, rule, first.events(rule.withinMs())),
-            withoutPartIn(owed.key.state, rule, ends.events(rule.withinMs())))
+    KeyState key = owed.key.state;
+    Span first = new Span(ends.firstMs(), ends.firstMs()).events(rule.withinMs());
+    Set<SiteId> inAny = slowPartsIn(key, rule, ends.events(rule.withinMs()));
+    Set<SiteId> inFirst = inAny.isEmpty() ? inAny : slowPartsIn(key, rule, first);
+    // Without a site that is in every known window, none of them would get a verdict.
+    Span shared = first.within(lastEventMs(key, ends) - rule.withinMs() + 1, Time.MAX_TIME);
+    boolean holdsAll = !inFirst.isEmpty() && !slowPartsIn(key, rule, shared).isEmpty();
+    owed.awaitedSlow = inAny.isEmpty() || holdsAll ? inFirst : null;
+    return Stream.of(holdsAll ? inFirst : Set.<SiteId>of(), inFirst, inAny)
         .distinct()
+        .<Set<SiteId>>map(parts -> parts.isEmpty() ? slow : without(slow, parts))
         .toList();
+  }
+
+  private static SiteSet without(Set<SiteId> sites, Set<SiteId> some) {
+    return new SiteSet(sites.stream().filter(site -> !some.contains(site)).toList());
+  }
+
+  private static long lastEventMs(KeyState key, Span ends) {
+    List<PushedEvent> events = key.eventsFrom(ends.firstMs());
+    int after = PushedEvent.indexOf(events, ends.lastMs() + 1);
+    return Math.max(ends.firstMs(), after == 0 ? Time.MIN_TIME : events.get(after - 1).timeMs());
+  }
+
+  /** The rule's watermark, and that without the slow sites. A verdict needs one of them to move. */
+  public List<Long> watermarks(LaneRule rule, String key) {
+    EvaluationContext rest = Objects.requireNonNullElse(prompt(rule), lane.context());
+    return List.of(lane.context().forKey(rule, key).asOfBeat(), rest.forKey(rule, key).asOfBeat());
   }
 
   /** A try in the background has proved nothing, so the next evaluation is with all sites. */
@@ -105,16 +134,30 @@ public final class SlowSites {
     if (lane.context().slow().isEmpty() || lane.open().size() == 0) {
       return;
     }
-    for (LaneRule rule : lane.lane().members()) {
+    for (LaneRule rule : lane.open().table.owingRules()) {
       for (Blocker blocker : List.of(Blocker.BEAT, Blocker.BACKLOG, Blocker.ANSWER)) {
         var waiting = lane.open().table.waitingFor(blocker, rule.id());
         if (waiting.size() > 0
             && (hasNewOne || blocker != Blocker.ANSWER)
             && (blocker == Blocker.ANSWER || prompt(rule) != null)) {
-          waiting.all().filter(owed -> holdUp(owed, rule)).toList().forEach(lane.open()::wake);
+          waiting.all().filter(owed -> mayGoOn(owed, rule)).toList().forEach(lane.open()::wake);
         }
       }
     }
+  }
+
+  private boolean mayGoOn(Obligation owed, LaneRule rule) {
+    if (!owed.goesOn || owed.awaitedSlow == null || !awaitsBeat(owed)) {
+      return holdUp(owed, rule);
+    }
+    EvaluationContext rest = prompt(rule);
+    return rest != null
+        && owed.wakeBeat <= rest.previewedBeat()
+        && owed.awaitedSlow.stream()
+            .allMatch(
+                site ->
+                    !lane.context().hears(site)
+                        || owed.wakeBeat <= rest.positionOf(site).previewedBeat());
   }
 
   private static boolean awaitsBeat(Obligation owed) {
@@ -134,23 +177,15 @@ public final class SlowSites {
     return without(rule, lane.context().slow());
   }
 
-  /** The slow sites that have sent no event in the span which the rule reads. */
-  private Set<SiteId> withoutPartIn(KeyState key, LaneRule rule, Span span) {
-    Set<SiteId> slow = lane.context().slow();
-    Set<SiteId> parts = slowPartsIn(key, rule, span);
-    return parts.stream().noneMatch(slow::contains)
-        ? slow
-        : new SiteSet(slow.stream().filter(site -> !parts.contains(site)).toList());
-  }
-
-  /** Those that have, and perhaps sites that are not slow. */
+  /** The slow sites that have sent an event in the span which the rule reads, or may have. */
   private Set<SiteId> slowPartsIn(KeyState key, LaneRule rule, Span span) {
     Set<SiteId> slow = lane.context().slow();
     WorkBudget work = WorkBudget.of(BackgroundWork.INLINE_UNITS);
     try {
       if (!key.isPaged()) {
         Set<SiteId> parts = new HashSet<>();
-        for (PushedEvent event : PushedEvent.between(key.events(), span.firstMs(), span.lastMs())) {
+        for (PushedEvent event :
+            PushedEvent.between(key.eventsFrom(span.firstMs()), span.firstMs(), span.lastMs())) {
           if (slow.contains(event.site())
               && !parts.contains(event.site())
               && event.countsFor(rule, work)) {
@@ -163,6 +198,6 @@ public final class SlowSites {
       rule.noteStop(stop);
       // Any event then counts.
     }
-    return key.sitesIn(span);
+    return key.sitesIn(span).stream().filter(slow::contains).collect(Collectors.toSet());
   }
 }

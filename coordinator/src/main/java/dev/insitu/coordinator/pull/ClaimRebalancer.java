@@ -3,12 +3,14 @@ package dev.insitu.coordinator.pull;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.work.ShardOutput;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.catalog.Plan;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.message.Statement;
 import java.util.ArrayList;
@@ -32,10 +34,25 @@ public final class ClaimRebalancer {
   /** A key with this many events in a window is worth leaving alone while an alert stands. */
   private static final int HOT = 512;
 
+  /** A key of so many sites is likely to come to many more. */
+  private static final int WATCHED_FROM = 12;
+
+  /** So is one whose claims at a few sites take half of the room beside the allowances. */
+  private static final double WATCHED_CLAIMS = (1 - Lane.ALLOWANCES) / 2;
+
+  private static final int WATCHED_CLAIMANTS = 3;
+
+  /**
+   * Its sites are asked at once if one or two more claims would leave it in doubt. Among many that
+   * is so at half of this, since their pushes take room too.
+   */
+  private static final double PRESSING = 1 - Lane.ALLOWANCES - 0.2;
+
   private final Consumer<ShardOutput> output;
 
   // When a key's sites were last asked, for as long as those requests may be on their way.
   private final Map<String, Long> shrunkMs = new LinkedHashMap<>();
+  private final Map<String, Long> pressedMs = new LinkedHashMap<>();
   private final Map<String, Long> restedMs = new LinkedHashMap<>();
 
   public ClaimRebalancer(Consumer<ShardOutput> output) {
@@ -50,11 +67,16 @@ public final class ClaimRebalancer {
     long untilMs = Time.floor(quietUntilMs);
     if (untilMs - fromMs < 4 * Request.LINGER_MS
         || lane.plan() != Plan.ADAPTIVE
-        || PushedEvent.between(state.events(), nowMs - rule.withinMs(), Time.MAX_TIME).size()
+        || PushedEvent.between(
+                    state.eventsFrom(nowMs - rule.withinMs()),
+                    nowMs - rule.withinMs(),
+                    Time.MAX_TIME)
+                .size()
             < hotFrom(rule, untilMs - fromMs)
         || isRecent(restedMs, rule.id() + " " + state.key, 2L * context.beatMs(), nowMs)) {
       return;
     }
+    restedMs.put(rule.id() + " " + state.key, nowMs);
     for (KeyState.Party party : state.parties()) {
       if (context.hears(party.site)
           && party.contributes()
@@ -64,7 +86,6 @@ public final class ClaimRebalancer {
                 party.site,
                 new Request.Rest(lane.id(), state.key, rule.id(), fromMs, untilMs),
                 true));
-        restedMs.put(rule.id() + " " + state.key, nowMs);
       }
     }
   }
@@ -81,10 +102,13 @@ public final class ClaimRebalancer {
    * After a first claim, asks all but the newest of a crowd of claimants to make room. A claim that
    * grows does not call for that, as the same sites have been asked already.
    */
-  public void shrinkClaims(Statement.Claim claim, KeyState state, EvaluationContext context) {
-    if (claim.rule() != Statement.ALL_RULES
-        || claim.level() > Lane.STANDARD_CLAIM
-        || state.parties().size() < CROWD) {
+  public void shrinkClaims(
+      SiteId site, Statement.Claim claim, KeyState state, EvaluationContext context) {
+    if (claim.rule() != Statement.ALL_RULES || state.parties().size() < WATCHED_CLAIMANTS) {
+      return;
+    }
+    boolean mayWatch = hasAllowances(site, context);
+    if (!mayWatch && (claim.level() > Lane.STANDARD_CLAIM || state.parties().size() < CROWD)) {
       return;
     }
     List<KeyState.Party> claimants = new ArrayList<>();
@@ -95,7 +119,13 @@ public final class ClaimRebalancer {
         claimed += WeightLevel.weight(standingClaim(party));
       }
     }
-    if (claimants.size() < CROWD
+    if (mayWatch
+        && (state.parties().size() >= WATCHED_FROM
+            || (claimants.size() >= WATCHED_CLAIMANTS && claimed >= WATCHED_CLAIMS))) {
+      watch(state, site, claimants, claimed, context);
+      return;
+    } else if (claimants.size() < CROWD
+        || claim.level() > Lane.STANDARD_CLAIM
         || claimants.size() > LARGEST_CROWD
         || claimed < CROWDED
         || isRecent(shrunkMs, state.key, 2 * Request.LINGER_MS, context.nowMs())) {
@@ -108,6 +138,43 @@ public final class ClaimRebalancer {
         output.accept(
             new ShardOutput.ToSite(
                 party.site, new Request.Shrink(context.lane().id(), state.key, level), false));
+      }
+    }
+  }
+
+  /** Whether the site is one of many, and can hold a key's harmless events without a claim. */
+  private static boolean hasAllowances(SiteId site, EvaluationContext context) {
+    return context.lane().plan() == Plan.ADAPTIVE
+        && context.lane().members().stream()
+            .map(rule -> context.allowances().of(rule, site))
+            .allMatch(allowance -> allowance != null && Lane.isOneOfMany(allowance.last()));
+  }
+
+  /**
+   * A number that is called from everywhere gets claim after claim, each for one doubtful call.
+   * They would soon have every rule pull it, again and again. So each site is asked once, for all
+   * rules, to push such calls instead.
+   */
+  private void watch(
+      KeyState state,
+      SiteId newest,
+      List<KeyState.Party> claimants,
+      double claimed,
+      EvaluationContext context) {
+    String key = state.key;
+    long nowMs = context.nowMs();
+    double pressing = state.parties().size() >= WATCHED_FROM ? PRESSING / 2 : PRESSING;
+    boolean presses =
+        claimed >= pressing && !isRecent(pressedMs, key, Timeouts.ROUND_TRIP_MS, nowMs);
+    boolean asksAll = presses || !isRecent(shrunkMs, key, 2 * Request.LINGER_MS, nowMs);
+    if (presses) {
+      pressedMs.put(key, nowMs);
+    }
+    shrunkMs.putIfAbsent(key, nowMs);
+    Request watch = new Request.Shrink(context.lane().id(), key, WeightLevel.NONE);
+    for (KeyState.Party party : claimants) {
+      if (context.hears(party.site) && (asksAll || party.site.equals(newest))) {
+        output.accept(new ShardOutput.ToSite(party.site, watch, presses));
       }
     }
   }

@@ -5,6 +5,7 @@ import dev.insitu.alertlog.sent.Period;
 import dev.insitu.alertlog.sent.SentIndex;
 import dev.insitu.alertlog.sent.SentLog;
 import dev.insitu.coordinator.state.SiteId;
+import dev.insitu.coordinator.state.SiteSet;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
@@ -84,6 +85,9 @@ final class IndexView {
   private long staleEntries;
 
   /** Those that were last asked about. */
+  private Set<SiteId> asked = Set.of();
+
+  /** Those that were asked about since the last {@link #keep}. Keys ask about different ones. */
   private Set<SiteId> sites = Set.of();
 
   // From when on those have been read, and the index's growth by then.
@@ -100,21 +104,22 @@ final class IndexView {
    * Reads on, so that it has all that these sites have sent from an instant on. Returns false if a
    * chunk has been dropped, and what was read from it should be forgotten.
    */
-  @SuppressWarnings("ReferenceEquality") // Comparing two sets costs as much as following them.
   boolean follow(Set<SiteId> wanted, long fromMs) {
+    asked = wanted;
     long latest = log.index.version();
     long grown = log.index.growth();
-    long wantedFromMs = Period.roundDown(fromMs);
-    if (wanted == sites && latest == version && grown == growth && wantedFromMs >= sitesFromMs) {
+    long wantedFromMs = Math.min(sitesFromMs, Period.roundDown(fromMs));
+    if (!sites.containsAll(wanted)) {
+      sites = new SiteSet(Stream.concat(sites.stream(), wanted.stream()).toList());
+    } else if (latest == version && grown == growth && wantedFromMs == sitesFromMs) {
       return true;
     }
     growth = grown;
     sitesFromMs = wantedFromMs;
     boolean isIntact = latest == version || !forgetDropped();
     version = latest;
-    sites = wanted;
     List<Followed> unread = new ArrayList<>(0);
-    for (SiteId site : wanted) {
+    for (SiteId site : sites) {
       Source source =
           sources.computeIfAbsent(site, unused -> new Source(log.index.growthOf(site.name())));
       source.wasAsked = true;
@@ -149,7 +154,7 @@ final class IndexView {
     for (; bits != 0; bits &= bits - 1) {
       for (int i = Long.numberOfTrailingZeros(bits); i < followed.size(); i += Long.SIZE) {
         Followed one = followed.get(i);
-        if (one != null && one.entries > 0 && sites.contains(one.site)) {
+        if (one != null && one.entries > 0 && asked.contains(one.site)) {
           found.add(one);
         }
       }
@@ -182,6 +187,7 @@ final class IndexView {
   boolean keep(Set<SiteId> unheard) {
     boolean isIntact = log.index.version() == version || !forgetDropped();
     sitesFromMs = Time.MAX_TIME;
+    sites = Set.of();
     long round = log.index.round();
     sources.forEach(
         (site, source) -> {

@@ -130,6 +130,9 @@ public final class KeyTrace {
     int rowsBefore = rows;
     for (IndexView.Followed one : chunks) {
       int from = entriesRead.put(one.chunk, one.entries);
+      if (from == one.entries) {
+        continue;
+      }
       for (SentIndex.Place place :
           one.chunk.placesOf(Shards.ofHash(hash), from, one.entries, other -> other == tag)) {
         add(log.read(place.row), work);
@@ -139,8 +142,8 @@ public final class KeyTrace {
         }
       }
     }
-    joinMarks();
     if (rows > rowsBefore) {
+      joinMarks();
       doubts.removeIf(this::isClearedUp);
     }
   }

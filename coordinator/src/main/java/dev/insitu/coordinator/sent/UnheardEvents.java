@@ -13,7 +13,6 @@ import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.work.ShardEnvironment;
-import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.bounds.WeightLevel;
 import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
@@ -131,14 +130,14 @@ public final class UnheardEvents {
             ? List.of()
             : marksOf(trace, rule, span, context, mark -> isRefuted(mark, trace, known, span));
     return known
-        .withMarks(marks, position)
+        .withMarks(marks, position, sites)
         .waitingForAll(missesEvents || waitsForAllSites(rule, span, context));
   }
 
   /** Whether this log has yet to fetch events that an unheard site may have sent in the span. */
   private boolean missesEvents(LaneRule rule, Span span, EvaluationContext context) {
     boolean misses = false;
-    for (SiteId site : context.unheard()) {
+    for (SiteId site : log.unfetched.areNone() ? Set.<SiteId>of() : context.unheard()) {
       if (log.unfetched.reach(site.name(), span.firstMs()) && rule.rule().covers(site.name())) {
         missedFromMs.merge(site.name(), span.firstMs(), Math::max);
         log.leftOut.note(site.name());
@@ -156,11 +155,9 @@ public final class UnheardEvents {
     EvaluationContext context = known.context();
     Allowances allowances = context.allowances();
     SiteId site = sites.named(mark.site());
-    Steps ceiling = site == null ? null : known.ownCeilings().get(site);
     Mark part = mark.within(span.firstMs(), span.lastMs());
     return site != null
-        && ceiling != null
-        && ceiling.highest(part.firstMs(), part.lastMs()) == WeightLevel.NONE
+        && known.ceilingOf(site).highest(part.firstMs(), part.lastMs()) == WeightLevel.NONE
         && !context.lacksReports(site, shard)
         && allowances.of(known.rule(), site) != null
         && !allowances.watermarkOf(known.rule(), site).lags()

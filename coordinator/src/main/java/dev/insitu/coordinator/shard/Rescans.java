@@ -97,7 +97,7 @@ final class Rescans {
             boolean mayLookUp = isShared && lane.coverage().lookupsUnderWay() < MOST_LOOKUPS;
             if (mayLookUp || lane.coverage().isComplete(key)) {
               List<LaneRule> own = rules.getOrDefault(lane.id(), List.of());
-              reopen(lane, key, lane.rulesInDoubt(key, ends, own));
+              reopen(lane, key, lane.doubts().rulesOf(key, ends, own));
             }
           });
     }

@@ -9,6 +9,8 @@ import dev.insitu.protocol.cluster.Roster;
 import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.PagedList;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -16,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +36,20 @@ public final class KeyState {
 
   /** Writing so many ordinary events takes a few milliseconds. */
   private static final int WRITTEN_AT_ONCE = 4_096;
+
+  /** Up to so many parties are searched, and more are found by their seats. */
+  private static final int MOST_SEARCHED = 16;
+
+  /** What is worked out from a key that is too large to read for each statement. */
+  public interface Digest {
+    /** The key has a further event, or one that had come with these columns has more. */
+    void onPush(PushedEvent pushed, @Nullable Projection earlier);
+
+    /** Some site's ceiling may have changed, under this rule or {@link Statement#ALL_RULES}. */
+    void onCeiling(int rule);
+
+    long heapBytes();
+  }
 
   /** What one site has said of the key. */
   public static final class Party {
@@ -138,6 +155,12 @@ public final class KeyState {
 
   final List<Party> parties = new ArrayList<>(2);
 
+  /** It has the first so many of those, as many as it holds. Null after any has left. */
+  private @Nullable Int2ObjectMap<Party> bySeat;
+
+  /** It is not packed, and goes when events come in any other way than by a push. */
+  private @Nullable Digest digest;
+
   /** But for the {@link #older} ones. Of a paged key, those that have yet to join the pages. */
   private final ArrayList<PushedEvent> events = new ArrayList<>(0);
 
@@ -201,17 +224,58 @@ public final class KeyState {
 
   /** As how many ordinary events those count that the site has pushed. */
   public long eventsOf(SiteId site) {
-    for (Party party : parties) {
-      if (party.site.seat() == site.seat()) {
-        return party.eventUnits;
+    Party party = party(site);
+    return party == null ? 0 : party.eventUnits;
+  }
+
+  /** How many of these sites have pushed an event. */
+  public int sitesWithEventsAmong(Set<SiteId> sites) {
+    int count = 0;
+    if (sites.size() < parties.size()) {
+      for (SiteId site : sites) {
+        count += eventsOf(site) > 0 ? 1 : 0;
+      }
+    } else {
+      for (Party party : parties) {
+        count += party.hasEvents() && sites.contains(party.site) ? 1 : 0;
       }
     }
-    return 0;
+    return count;
+  }
+
+  /** Null unless the site has spoken of the key. */
+  public @Nullable Party party(SiteId site) {
+    if (parties.size() <= MOST_SEARCHED) {
+      for (int i = 0; i < parties.size(); i++) {
+        if (parties.get(i).site.seat() == site.seat()) {
+          return parties.get(i);
+        }
+      }
+      return null;
+    }
+    Int2ObjectMap<Party> index = bySeat != null ? bySeat : new Int2ObjectOpenHashMap<>();
+    bySeat = index;
+    for (int next = index.size(); next < parties.size(); next++) {
+      index.put(parties.get(next).site.seat(), parties.get(next));
+    }
+    return index.get(site.seat());
+  }
+
+  public @Nullable Digest digest() {
+    return digest;
+  }
+
+  /** The key's digest, which is made if it has none. Call it before each use, as it may grow. */
+  public Digest digest(Supplier<Digest> make) {
+    onChange.run();
+    digest = digest != null ? digest : make.get();
+    return digest;
   }
 
   /** Whether something that the site has said of this instant or a later one must be fetched. */
   public boolean isMissing(SiteId site, long fromMs) {
-    return parties.stream().anyMatch(party -> party.site.equals(site) && party.isMissing(fromMs));
+    Party party = party(site);
+    return party != null && party.isMissing(fromMs);
   }
 
   /**
@@ -224,7 +288,7 @@ public final class KeyState {
   }
 
   /** The same, but of those before an instant it may lack all but the last. */
-  List<PushedEvent> eventsFrom(long fromMs) {
+  public List<PushedEvent> eventsFrom(long fromMs) {
     settleFrom(fromMs);
     return pages == null ? events : pages.list();
   }
@@ -263,6 +327,7 @@ public final class KeyState {
     settle();
     if (pages == null) {
       pages = new PagedEvents(key, events, mostHeld);
+      digest = null;
       newUnits = 0;
       events.clear();
       events.trimToSize();
@@ -346,7 +411,7 @@ public final class KeyState {
     for (Party party : parties) {
       units += party.unitsOfTerms();
     }
-    long bytes = units * KeyStateStore.OBJECT_BYTES;
+    long bytes = units * KeyStateStore.OBJECT_BYTES + (digest == null ? 0 : digest.heapBytes());
     for (Distance distance : distances) {
       bytes += distance.heapBytes();
     }
@@ -389,7 +454,14 @@ public final class KeyState {
     // They would stay true, but hold on to events.
     distances.removeIf(Distance::onShrunk);
     heaviest = null;
+    onCeiling(Statement.ALL_RULES);
     onChange.run();
+  }
+
+  private void onCeiling(int rule) {
+    if (digest != null) {
+      digest.onCeiling(rule);
+    }
   }
 
   private void remove(List<PushedEvent> stretch, Predicate<PushedEvent> chosen) {
@@ -428,14 +500,19 @@ public final class KeyState {
       if (!distances.isEmpty()) {
         distances.removeIf(distance -> distance.add(pushed) > KeyWeigher.MOST_EVENTS);
       }
-      if (push.replaces() == null || !replace(lane, pushed, push.replaces())) {
+      boolean replaces = push.replaces() != null && replace(lane, pushed, push.replaces());
+      if (!replaces) {
         append(party, pushed);
+      }
+      if (digest != null) {
+        digest.onPush(pushed, replaces ? push.replaces() : null);
       }
       newUnits += pages == null ? 0 : pushed.units();
     } else if (statement instanceof Statement.Resend resend) {
       forget(party, resend);
     } else {
       party.terms = party.terms.after(statement);
+      onCeiling(statement.rule());
     }
     if (heaviest != null && party.units() > heaviest.units()) {
       heaviest = party;
@@ -469,6 +546,7 @@ public final class KeyState {
   }
 
   void addCopied(List<PushedEvent> copied) {
+    digest = null;
     onShrunk();
     settle();
     for (PushedEvent pushed : copied) {
@@ -483,6 +561,7 @@ public final class KeyState {
    * them.
    */
   private void forget(Party party, Statement.Resend resend) {
+    digest = null;
     long fromMs = resend.cutShort() ? Time.MIN_TIME : resend.fromMs();
     if (fromMs < resend.untilMs() && pages != null) {
       settle();
@@ -672,6 +751,8 @@ public final class KeyState {
     parties.removeIf(
         party ->
             party.terms.equals(Terms.SILENT) && !party.isMissing(timeMs) && !party.hasEvents());
+    bySeat = null;
+    onCeiling(Statement.ALL_RULES);
     heaviest = null;
     if (notable) {
       notable = false;
@@ -685,6 +766,7 @@ public final class KeyState {
       if (sites.atSeat(party.site.seat()) == null) {
         forget(party, Statement.Resend.ofAll(0, key));
         parties.remove(party);
+        bySeat = null;
       }
     }
     keepParked(sites);
@@ -704,12 +786,11 @@ public final class KeyState {
   }
 
   Party partyOf(SiteId site) {
-    for (int i = 0; i < parties.size(); i++) {
-      if (parties.get(i).site.seat() == site.seat()) {
-        return parties.get(i);
-      }
+    Party party = party(site);
+    if (party == null) {
+      party = new Party(site);
+      parties.add(party);
     }
-    parties.add(new Party(site));
-    return parties.get(parties.size() - 1);
+    return party;
   }
 }

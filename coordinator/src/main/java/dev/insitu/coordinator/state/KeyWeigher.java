@@ -23,8 +23,8 @@ public final class KeyWeigher {
   /** What a hit needs, less a margin for rounding. */
   static final double WHOLE = 1 - 1e-9;
 
-  /** More events than this are weighed only by an evaluation. */
-  static final int MOST_EVENTS = 1024;
+  /** More events than this are not weighed one by one. */
+  public static final int MOST_EVENTS = 1024;
 
   /** So few events are weighed again sooner than their distance is found among many rules'. */
   private static final int FEW_EVENTS = 4;
@@ -45,7 +45,14 @@ public final class KeyWeigher {
   public static boolean isPlainlyClear(
       KeyState key, double mostAllowed, LaneRule rule, Span ends, double allowed, WorkBudget work) {
     Span span = ends.events(rule.withinMs());
+    double most = Math.max(allowed, mostAllowed);
+    if (hasTooFewSites(key, rule, most)) {
+      return true;
+    }
     double claimed = claimedPart(key, rule, span);
+    if (fallsShort(rule.partOfEvents(key.eventCount()) + claimed + most)) {
+      return true;
+    }
     double unseen = claimed + allowed;
     double known = key.hasEvents() ? 1 : 0;
     boolean isClear = known + unseen < WHOLE;
@@ -64,8 +71,28 @@ public final class KeyWeigher {
     return isClear;
   }
 
+  /** Whether the key has too few sites for a hit, beside others that give so much toward one. */
+  public static boolean hasTooFewSites(KeyState key, LaneRule rule, double allowed) {
+    return fallsShort(rule.partOfSites(key.parties.size()) + allowed);
+  }
+
+  /** Whether the key has over so many events in a span. It then counts as notable. */
+  public static boolean hasMoreThan(int events, KeyState key, Span span) {
+    boolean tooMany =
+        !key.isPaged()
+            && key.eventCount() > events
+            && PushedEvent.between(key.eventsFrom(span.firstMs()), span.firstMs(), span.lastMs())
+                    .size()
+                > events;
+    key.notable |= tooMany;
+    return tooMany;
+  }
+
   /** Whether the {@link #nearness} is infinite. The key's distance tells that of most keys. */
   public static boolean holdsHit(KeyState key, LaneRule rule, Span ends, LongPredicate isAlerted) {
+    if (ends.isEmpty() || key.isPaged() || !endsAnyWindow(key, ends)) {
+      return false;
+    }
     Distance kept = kept(key, rule, ends.events(rule.withinMs()));
     try {
       if (kept != null && kept.rulesOut(rule, 0, WorkBudget.of(MOST_UNITS / 4))) {
@@ -76,6 +103,11 @@ public final class KeyWeigher {
       return false;
     }
     return Double.isInfinite(nearness(key, rule, ends, isAlerted));
+  }
+
+  private static boolean endsAnyWindow(KeyState key, Span ends) {
+    List<PushedEvent> events = key.eventsFrom(ends.firstMs());
+    return !PushedEvent.between(events, ends.firstMs(), ends.lastMs()).isEmpty();
   }
 
   /**
@@ -194,7 +226,8 @@ public final class KeyWeigher {
   /** The most that the claims in a span give toward a hit, or at least 1. */
   private static double claimedPart(KeyState key, LaneRule rule, Span span) {
     double part = 0;
-    for (KeyState.Party party : key.parties) {
+    for (int i = 0; i < key.parties.size() && part < 1; i++) {
+      KeyState.Party party = key.parties.get(i);
       part +=
           party.isMissing(span.firstMs())
               ? 1

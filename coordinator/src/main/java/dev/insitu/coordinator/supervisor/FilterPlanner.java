@@ -178,7 +178,7 @@ public final class FilterPlanner {
     }
     boolean allClaimed =
         context.lane().members().stream()
-            .anyMatch(it -> it.readsEveryEvent() && context.allowedPartOfHit(it) == 0);
+            .anyMatch(it -> it.readsEveryEvent() && context.allowances().allowing(it).isEmpty());
     FilterChoice best = choose(rule, weights, allClaimed);
     Map<String, List<ColumnRange>> ranges = rule.spec().ranges();
     if (best.inUse() != FilterChoice.of(rule.spec().filter()).inUse()) {

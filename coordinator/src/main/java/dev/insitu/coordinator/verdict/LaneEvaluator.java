@@ -1,7 +1,9 @@
 package dev.insitu.coordinator.verdict;
 
+import dev.insitu.alertlog.records.AlertedEnds;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.evaluation.QuietEnds;
 import dev.insitu.coordinator.lane.DueWindows;
 import dev.insitu.coordinator.lane.KeyCoverage;
 import dev.insitu.coordinator.lane.LaneState;
@@ -26,6 +28,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.PendingWindow;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
@@ -281,6 +284,7 @@ public final class LaneEvaluator {
     Span fresh = key.fresh;
     Span unweighed = Span.hull(fresh, key.ofAllRules.ends);
     long sinceMs = Math.min(key.ofAllRules.sinceMs, context.nowMs());
+    List<LaneRule> reopened = unweighed == null ? null : rulesToWeigh(key);
     key.fresh = null;
     List<Obligation> taken = new ArrayList<>(key.obligations.size());
     Span ends = unweighed;
@@ -294,7 +298,7 @@ public final class LaneEvaluator {
       }
     }
     ends = unexpired(ends);
-    List<LaneRule> weighed = unweighed != null ? state.lane().members() : rulesOf(taken);
+    List<LaneRule> weighed = reopened != null ? reopened : rulesOf(taken);
     boolean isRationed = state.coverage().isRationed();
     if (ends != null && !state.coverage().require(key.state.key, key.isUrgent() && !isRationed)) {
       awaitLookup(key, taken, ends);
@@ -309,7 +313,7 @@ public final class LaneEvaluator {
     List<LaneRule> doubted =
         ends == null
             ? List.of()
-            : isWeighed ? weighed : state.rulesInDoubt(key.state, ends, weighed);
+            : isWeighed ? weighed : state.doubts().rulesOf(key.state, ends, weighed);
     audit.onWeighed(weighed, doubted, ends);
     long units = (isWeighed ? 0 : UNITS_PER_KEY) + UNITS_PER_RULE * weighed.size();
     if (unweighed != null) {
@@ -395,10 +399,12 @@ public final class LaneEvaluator {
 
   private boolean holdsHit(OpenKey key, Span ends, List<LaneRule> members) {
     for (LaneRule rule : members) {
+      AlertedEnds alerted = environment.alertLog().alertedEnds(rule.rule().name(), key.state.key);
+      QuietEnds quiet = new QuietEnds(alerted, List.of(), rule);
       Span own = ends.within(rule.fromMs(), rule.untilMs() - 1);
+      own = new Span(quiet.freeFrom(own.firstMs()), own.lastMs());
       if (!rule.isPreparing()
-          && KeyWeigher.holdsHit(
-              key.state, rule, own, endMs -> isAlerted(rule, key.state.key, endMs))) {
+          && KeyWeigher.holdsHit(key.state, rule, own, endMs -> quiet.freeFrom(endMs) > endMs)) {
         return true;
       }
     }
@@ -443,9 +449,29 @@ public final class LaneEvaluator {
   }
 
   private List<LaneRule> rulesOf(List<Obligation> some) {
+    BitSet ids = idsOf(some);
+    return state.lane().members().stream().filter(rule -> ids.get(rule.id())).toList();
+  }
+
+  /** Those under which the key has unweighed ends, and those under which it owes others. */
+  private List<LaneRule> rulesToWeigh(OpenKey key) {
+    if (key.ofAllRules.ends != null) {
+      return state.lane().members();
+    }
+    BitSet owing = idsOf(key.obligations);
     return state.lane().members().stream()
-        .filter(rule -> some.stream().anyMatch(owed -> owed.rule == rule.id()))
+        .filter(rule -> key.isFreshUnder(rule) || owing.get(rule.id()))
         .toList();
+  }
+
+  private static BitSet idsOf(List<Obligation> some) {
+    BitSet ids = new BitSet();
+    for (Obligation owed : some) {
+      if (owed.rule != Obligation.ALL_RULES) {
+        ids.set(owed.rule);
+      }
+    }
+    return ids;
   }
 
   private static boolean isAmong(Obligation owed, List<LaneRule> rules) {
@@ -458,7 +484,7 @@ public final class LaneEvaluator {
   }
 
   /** Ends an obligation's waits, but for its work in the background. Returns the ends it had. */
-  private @Nullable Span drop(Obligation owed) {
+  @Nullable Span drop(Obligation owed) {
     open.table.take(owed);
     owed.leaveLine();
     Span ends = owed.takeUndecided();

@@ -1,15 +1,19 @@
 package dev.insitu.coordinator.verdict;
 
+import dev.insitu.alertlog.records.AlertedEnds;
 import dev.insitu.coordinator.evaluation.Decision;
 import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.KeyEvaluation;
+import dev.insitu.coordinator.evaluation.LargeKeyScreen;
 import dev.insitu.coordinator.evaluation.NewestWindows;
 import dev.insitu.coordinator.evaluation.PausedKeySplitter;
+import dev.insitu.coordinator.evaluation.QuietEnds;
 import dev.insitu.coordinator.lane.LaneState;
 import dev.insitu.coordinator.lane.Obligation;
 import dev.insitu.coordinator.lane.OpenKey;
 import dev.insitu.coordinator.lane.OpenKeys;
 import dev.insitu.coordinator.pull.PullRound;
+import dev.insitu.coordinator.state.KeyState;
 import dev.insitu.coordinator.state.PushedEvent;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.work.BackgroundWork;
@@ -142,6 +146,15 @@ final class RuleEvaluator {
       awaitAnswers(owed, ends);
       return 0;
     }
+    ends = narrowed(owed, member, ends);
+    if (ends.isEmpty()) {
+      return 0;
+    } else if (awaitsNextBeat(owed, member, ends)) {
+      return 0;
+    }
+    if (owed.key.state.digest() != null) {
+      owed.evaluatedAt = state.slowSites().watermarks(member, owed.key.state.key);
+    }
     boolean isNext = member.isPreparing() || !followsUndecidedVersion(owed.key, member);
     WorkBudget extra = WorkBudget.of(BackgroundWork.INLINE_UNITS);
     List<Set<SiteId>> choices = state.slowSites().takeChoices(owed, member, ends);
@@ -169,6 +182,47 @@ final class RuleEvaluator {
     }
     workByRule.merge(member.rule().name(), work.spent(), Long::sum);
     return extra.spent() + work.spent();
+  }
+
+  /**
+   * The ends that need an evaluation. If none does, that ends the obligation. A key under whose
+   * alert events keep coming is otherwise read in full for each.
+   */
+  private Span narrowed(Obligation owed, LaneRule member, Span ends) {
+    OpenKey key = owed.key;
+    EvaluationContext context = state.context();
+    // The proposal keeps its ends open, and without a watermark no end is decided.
+    if (key.hasProposed(member) || !context.forRule(member).hasWatermark()) {
+      return ends;
+    }
+    AlertedEnds alerted = environment.alertLog().alertedEnds(member.rule().name(), key.state.key);
+    Span left = state.doubts().endsOf(key.state, member, ends, alerted);
+    lane.audit.onVerdict(member, ends);
+    if (left.isEmpty()) {
+      lane.drop(owed);
+      long quietMs = new QuietEnds(alerted, List.of(), member).freeFrom(context.nowMs());
+      state.rebalancer().rest(key.state, member, quietMs, context);
+    }
+    return left;
+  }
+
+  /**
+   * A large key near a hit has news from each of its sites, and each evaluation reads all of its
+   * events. So while nothing is urgent, it is evaluated once for each move of the watermark.
+   */
+  private boolean awaitsNextBeat(Obligation owed, LaneRule member, Span ends) {
+    KeyState key = owed.key.state;
+    boolean waits =
+        !owed.hasUrgentPull()
+            && LargeKeyScreen.wasCalmAt(
+                key, member, () -> state.slowSites().watermarks(member, key.key));
+    if (waits) {
+      open.table.take(owed);
+      owed.ends = ends;
+      owed.awaits = state.context().keepsUp(member) ? Blocker.BEAT : Blocker.BACKLOG;
+      owed.wakeBeat = Obligation.NEXT_MOVE;
+    }
+    return waits;
   }
 
   /** Null if it overruns the budget, or fails. */
@@ -406,6 +460,10 @@ final class RuleEvaluator {
     key.backlog.note(
         input, decision, Math.min(owed.sinceMs, context.nowMs()), environment, context);
     requests.follow(owed, input, decision, context);
+    if (key.state.digest() != null) {
+      LargeKeyScreen.noteEvaluated(
+          key.state, rule, owed.evaluatedAt, !decision.isUrgent() && decision.pending() == null);
+    }
     noteLag(owed, input, decision);
     block(owed, input, decision, context);
   }
@@ -472,7 +530,9 @@ final class RuleEvaluator {
       }
     } else if (decision.needsBeat()) {
       // A request for an exhibit may be lost, and the watermark that counts may not be the lane's.
-      boolean polls = owed.goesOn || !decision.exhibits().isEmpty() && forBeat == Blocker.BEAT;
+      boolean polls =
+          (owed.goesOn && owed.awaitedSlow == null)
+              || (!decision.exhibits().isEmpty() && (owed.goesOn || forBeat == Blocker.BEAT));
       owed.awaits = forBeat;
       owed.wakeBeat = polls ? Obligation.NEXT_MOVE : nextBeatOf(input);
     } else if (owed.key.hasProposed(rule) && !owed.hasUrgentPull()) {

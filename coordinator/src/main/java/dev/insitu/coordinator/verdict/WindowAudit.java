@@ -87,7 +87,8 @@ final class WindowAudit {
     if (lane.openKey(key.state.key) != key) {
       return key.state.parked == null ? List.of() : List.of(key.state.parked.ends());
     }
-    List<@Nullable Span> all = new ArrayList<>(Arrays.asList(key.fresh, key.recheck));
+    List<@Nullable Span> all =
+        new ArrayList<>(Arrays.asList(key.isFreshUnder(rule) ? key.fresh : null, key.recheck));
     for (Obligation owed : key.obligations) {
       if (owed.rule == rule.id() || owed == key.ofAllRules) {
         all.addAll(Arrays.asList(owed.ends, owed.pending, owed.suspended));

@@ -13,6 +13,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;
+import dev.insitu.rules.probability.numbers.Moments;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -89,6 +90,29 @@ class FilterSoundnessTest {
         assertThat(filter.headroom(known, ample()).beside(unseen, ample()))
             .as("%s: %s on %s and %s", trial.rule().text(), filter.describe(), known, unseen)
             .isBetween(0.0, further);
+      }
+    }
+  }
+
+  @Property
+  void aHitMayHitByTheMomentsOfItsKnownEvents(@ForAll long seed) {
+    Trial trial = Trial.of(seed, 12);
+    List<Event> window = trial.relevant();
+    for (Filter filter : filtersOf(barelyHit(trial, window))) {
+      for (int split = 0; split < 16; split++) {
+        Moments known = Moments.NONE;
+        List<Event> hidden = new ArrayList<>();
+        for (Event event : window) {
+          if (trial.random().nextInt(16) < split) {
+            hidden.add(event);
+          } else {
+            known = known.plus(filter.moments(event, ample()));
+          }
+        }
+        double unseen = weightsBySite(filter, hidden).values().stream().mapToDouble(it -> it).sum();
+        assertThat(filter.mayHit(known, unseen))
+            .as("%s: %s on %s and %s", trial.rule().text(), filter.describe(), known, unseen)
+            .isTrue();
       }
     }
   }

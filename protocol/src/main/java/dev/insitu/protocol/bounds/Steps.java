@@ -118,7 +118,7 @@ public final class Steps {
 
   /** The higher of the two levels at every instant. */
   public Steps max(Steps other) {
-    return other == NONE ? this : combine(other, Math::max);
+    return other == NONE ? this : this == NONE ? other : combine(other, Math::max);
   }
 
   /** The lower of the two levels at every instant. */

@@ -31,6 +31,9 @@ public final class Lane {
   /** What the allowances of all sites may weigh together, for one rule, under the adaptive plan. */
   public static final double ALLOWANCES = 0.4;
 
+  /** Among fewer, a pull of all sites costs little more than one of a busy key's own. */
+  public static final int MANY_SITES = 64;
+
   private final LaneSpec spec;
 
   private final List<LaneRule> members;
@@ -364,6 +367,11 @@ public final class Lane {
   /** The same as {@link #allowances()}, but nothing for a rule under which no site can have one. */
   public double allowances(LaneRule rule, Roster roster) {
     return rule.lightest() > 0 && share(rule, roster) == WeightLevel.NONE ? 0 : allowances();
+  }
+
+  /** Whether an allowance at this level is that of one site among many. */
+  public static boolean isOneOfMany(int allowance) {
+    return allowance > WeightLevel.NONE && WeightLevel.weight(allowance) <= ALLOWANCES / MANY_SITES;
   }
 
   private int share(LaneRule rule, Roster roster) {

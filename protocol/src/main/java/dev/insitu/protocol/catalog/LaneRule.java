@@ -15,6 +15,7 @@ import dev.insitu.rules.Shadow;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.filters.StepComparison;
+import dev.insitu.rules.probability.numbers.Moments;
 import dev.insitu.rules.probability.patterns.PatternEvidence;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -62,6 +63,13 @@ public final class LaneRule {
   private final boolean isShadow;
   private final Relevance relevance;
 
+  // Of the filter in use. Weighing asks for them at each site of each key.
+  private final double lightest;
+  private final double heaviestPart;
+  private final double mostAtOneSite;
+
+  private final boolean tellsSitesApart;
+
   public LaneRule(LaneSpec.Member spec, Rule rule) {
     this(spec, rule, new CompiledRule(rule), spec.fromMs());
   }
@@ -89,6 +97,12 @@ public final class LaneRule {
             .toList();
     this.inUse = filters.indexOf(candidates.get(choice.inUse()));
     this.certain = Filter.isCertain(rule, evaluator);
+    this.heaviestPart = inUse().heaviest();
+    this.mostAtOneSite = inUse().mostAtOneSite();
+    this.tellsSitesApart =
+        comparison() != null
+            || Stream.concat(compiled.allFilters.stream(), filters.stream())
+                .anyMatch(filter -> filter.mostAtOneSite() < Double.POSITIVE_INFINITY);
     this.shares = new double[filters.size()];
     Arrays.fill(shares, SIDE_SHARE);
     // Where merely being at a site is what counts, the standard claim says just that.
@@ -96,6 +110,7 @@ public final class LaneRule {
         certain && countsSites()
             ? Math.min(1, JUST_UNDER * WeightLevel.weight(Lane.STANDARD_CLAIM) / inUse().heaviest())
             : 1;
+    this.lightest = inUse().lightest() * shares[inUse];
     this.columns = new Projection(rule.key().toSend(evaluator.columns()));
     this.relevance = Relevance.of(rule);
   }
@@ -266,7 +281,12 @@ public final class LaneRule {
 
   /** Whether the filter in use counts distinct sites. */
   public boolean countsSites() {
-    return inUse().mostAtOneSite() < Double.POSITIVE_INFINITY;
+    return mostAtOneSite < Double.POSITIVE_INFINITY;
+  }
+
+  /** Whether it can matter to {@link #mayHit} at which site an unseen event is. */
+  public boolean tellsSitesApart() {
+    return tellsSitesApart;
   }
 
   /**
@@ -358,7 +378,7 @@ public final class LaneRule {
 
   /** The most that one event can weigh. */
   public double heaviest() {
-    return inUse().heaviest() * shares[inUse];
+    return heaviestPart * shares[inUse];
   }
 
   /**
@@ -366,15 +386,23 @@ public final class LaneRule {
    * such as a pattern's other steps. It is 0 unless that filter is a certain count.
    */
   public double lightest() {
-    return inUse().lightest() * shares[inUse];
+    return lightest;
   }
 
   /** The most that a site's events under this ceiling give toward a hit, which needs 1. */
   public double partOfHit(int level) {
     double weight = WeightLevel.weight(level);
-    return weight < JUST_UNDER * lightest()
-        ? 0
-        : Math.min(weight / shares[inUse], inUse().mostAtOneSite());
+    return weight < JUST_UNDER * lightest() ? 0 : Math.min(weight / shares[inUse], mostAtOneSite);
+  }
+
+  /** The most that so many events give toward a hit, whatever they are. */
+  public double partOfEvents(int events) {
+    return events * heaviestPart;
+  }
+
+  /** The most that all events of so many sites do. It is infinite unless sites are counted. */
+  public double partOfSites(int sites) {
+    return sites == 0 ? 0 : sites * mostAtOneSite;
   }
 
   /**
@@ -402,6 +430,11 @@ public final class LaneRule {
     return inUse().headroom(known, work);
   }
 
+  /** See {@link Filter#moments}. */
+  public Moments moments(Event event, WorkBudget work) {
+    return inUse().moments(event, work);
+  }
+
   /** How much of a {@link #headroom} a relevant event uses up. */
   public double chance(Event event) {
     return inUse().chance(event);
@@ -418,6 +451,11 @@ public final class LaneRule {
       }
     }
     return true;
+  }
+
+  /** The same test for events with these moments, and unseen ones that give so much of a hit. */
+  public boolean mayHit(Moments known, double unseenPart) {
+    return inUse().mayHit(known, unseenPart);
   }
 
   /** Null unless its filter in use is across sites, for a pattern of two steps. */

@@ -32,6 +32,7 @@ public sealed interface Request {
 
   /**
    * The key has many claimants: release the claim, or make do with this level if that is enough.
+   * With {@code WeightLevel#NONE} a crowd of sites has it: push what the allowances don't hold.
    */
   record Shrink(int lane, String key, int level) implements OfKey {}
 

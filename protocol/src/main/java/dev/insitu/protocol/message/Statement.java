@@ -39,6 +39,11 @@ public sealed interface Statement {
       return this;
     }
 
+    /** The one rule whose ceiling it changes, or {@link #ALL_RULES}. */
+    default int rule() {
+      return ALL_RULES;
+    }
+
     /** The first window end that this could turn into a hit, or {@link Time#MAX_TIME}. */
     default long raisesFromMs() {
       if (this instanceof Push push) {
@@ -56,8 +61,6 @@ public sealed interface Statement {
   sealed interface Raise extends OfKey {
     /** In place of the time of an event. */
     long NO_VIOLATION = Time.MAX_TIME;
-
-    int rule();
 
     /**
      * The time of an event that is relevant to the rule, broke its ceiling, and stays at the site.

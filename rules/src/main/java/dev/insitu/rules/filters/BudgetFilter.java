@@ -11,6 +11,7 @@ import dev.insitu.rules.Filter;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.numbers.Moments;
 import dev.insitu.rules.probability.numbers.Threshold;
 import dev.insitu.rules.probability.totals.Count;
 import dev.insitu.rules.probability.totals.Measure;
@@ -164,6 +165,18 @@ final class BudgetFilter implements Filter {
   @Override
   public double chance(Event event) {
     return own.chance(event);
+  }
+
+  @Override
+  public Moments moments(Event event, WorkBudget work) {
+    return own.roughMoments(event, work);
+  }
+
+  @Override
+  public boolean mayHit(Moments known, double unseenWeight) {
+    double unseenMean = unseenWeight * budget * (1 + ROUNDING);
+    return known.mean() + unseenMean >= budget
+        && known.reachesAtMost(own.need(), unseenMean) >= threshold.lenient();
   }
 
   private boolean mayReach(Measure measure, List<Event> known, double unseenMean, WorkBudget work) {

@@ -10,6 +10,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Unseen;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.ImpliedRules;
+import dev.insitu.rules.probability.numbers.Moments;
 import dev.insitu.rules.probability.numbers.Threshold;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -141,6 +142,18 @@ final class ImpliedFilter implements Filter {
   @Override
   public double chance(Event event) {
     return only == null ? 1 : only.chance(event);
+  }
+
+  @Override
+  public Moments moments(Event event, WorkBudget work) {
+    return only == null ? Filter.super.moments(event, work) : only.moments(event, work);
+  }
+
+  @Override
+  public boolean mayHit(Moments known, double unseenWeight) {
+    return only == null
+        ? Filter.super.mayHit(known, unseenWeight)
+        : only.mayHit(known, unseenWeight);
   }
 
   @Override

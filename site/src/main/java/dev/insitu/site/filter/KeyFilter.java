@@ -79,6 +79,9 @@ public final class KeyFilter {
 
   private boolean light = true;
 
+  /** Whether this report gives up the claims on a crowd's key. */
+  private boolean beginsWatch;
+
   private Terms terms;
   private Request.@Nullable Fetch takenBack;
   private KeyIndex.@Nullable Weight around;
@@ -143,6 +146,18 @@ public final class KeyFilter {
    */
   void takeBack(Request.Fetch span) {
     takenBack = takenBack == null ? span : Restater.merge(takenBack, span);
+  }
+
+  /** Has the events that the allowances don't hold pushed, and not claimed again. */
+  public void watch() {
+    beginsWatch = true;
+  }
+
+  /** A key stays watched for as long as the site holds an event that it has pushed. */
+  private boolean isWatched(RuleFilter rule) {
+    return (beginsWatch || history.sentCount() > 0)
+        && terms.shared().last() == WeightLevel.NONE
+        && rule.mayWatch();
   }
 
   public void say(Statement.OfKey statement) {
@@ -487,6 +502,10 @@ public final class KeyFilter {
     if (ceiling == limit) {
       return;
     }
+    if (isWatched(rule)) {
+      claimManyLight(rule, unsent, window, index);
+      return;
+    }
     boolean isSeldomSeen = rule.hasSliver(timeMs) && window.size() <= FEW_EVENTS;
     int usual =
         isSeldomSeen && window.weight() <= WeightLevel.weight(NARROW_CLAIM)
@@ -554,6 +573,19 @@ public final class KeyFilter {
               isViolation ? timeMs : Statement.Raise.NO_VIOLATION));
     }
     addClaimant(rule, window.weight());
+  }
+
+  /** Of a watched key, a site claims only what would take many pushes, and for one rule. */
+  private void claimManyLight(
+      RuleFilter rule, UnsentEvents unsent, UnsentEvents.Window window, int index) {
+    long timeMs = unsent.timeMs(index);
+    int limit = terms.of(rule.id()).limit().at(timeMs);
+    int level = Math.min(limit, rule.roomFor(window.weight()));
+    if (unsent.weight(window.heaviest()) < window.weight() / 4 && level > ceilingAt(rule, timeMs)) {
+      long fromMs = claimedFromMs(timeMs, unsent.get(index).savedAtMs());
+      say(new Statement.Claim(lane.id(), history.key, rule.id(), fromMs, level, timeMs));
+      addClaimant(rule, window.weight());
+    }
   }
 
   /**

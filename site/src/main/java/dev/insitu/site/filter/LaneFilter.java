@@ -52,9 +52,6 @@ public final class LaneFilter {
   /** A report holds at most so many keys of a withdrawal, as each may have events to push. */
   private static final int WITHDRAWN_KEYS = 512;
 
-  /** Among fewer, a pull of all sites costs little more than one of a busy key's own. */
-  private static final int MANY_SITES = 64;
-
   /** Rules that began together would else all hold up the same beat, at every site. */
   private static final int MOST_SURVEYS = 4;
 
@@ -327,7 +324,7 @@ public final class LaneFilter {
             : 0;
     // A claim serves all rules. Their allowances would then spare none, but call for broadcasts.
     boolean claimsAll =
-        state.topology().roster().shares() >= MANY_SITES
+        state.topology().roster().shares() >= Lane.MANY_SITES
             && rules.values().stream().anyMatch(RuleFilter::claimsEveryKey);
     for (RuleFilter rule : rules.values()) {
       changed |= !rule.isEnforced();

@@ -111,10 +111,10 @@ public final class RuleFilter {
     this.share = lane.allowance(state.rule, site.topology().roster(), site.site());
     this.allowance = state.allowance();
     this.keptFromMs = state.keptFromMs();
-    this.isSliver =
-        plan == Plan.ADAPTIVE && WeightLevel.weight(share) < state.rule.heaviest() / 128;
+    this.isSliver = isSliver(lane, state.rule, share);
     this.onTrial = isSliver && share > WeightLevel.NONE && !state.isOpen();
-    boolean silent = state.isOpen() ? allowance.last() > WeightLevel.NONE : !isSliver;
+    boolean silent =
+        state.isOpen() ? allowance.last() > WeightLevel.NONE : !isSliver || hasCompany(lane, site);
     this.strategy =
         new FilterStrategy(
             silent ? FilterStrategy.Mode.SILENT : FilterStrategy.Mode.CLAIMING,
@@ -136,6 +136,23 @@ public final class RuleFilter {
               this,
               events.firstSavedAfter(site.topology().timeOf(state.watermark().beat())));
     }
+  }
+
+  private static boolean isSliver(Lane lane, LaneRule rule, int share) {
+    return lane.plan() == Plan.ADAPTIVE && WeightLevel.weight(share) < rule.heaviest() / 128;
+  }
+
+  /**
+   * Whether another rule of the lane begins with the allowance of one site among many. The claims
+   * of a sliver's first seconds would count for that too, and have each popular key pulled.
+   */
+  private static boolean hasCompany(Lane lane, SiteState site) {
+    return lane.members().stream()
+        .anyMatch(
+            rule -> {
+              int share = lane.allowance(rule, site.topology().roster(), site.site());
+              return Lane.isOneOfMany(share) && !isSliver(lane, rule, share);
+            });
   }
 
   public RuleState state() {
@@ -369,6 +386,11 @@ public final class RuleFilter {
   /** Whether it reads every event, and can have no allowance. */
   boolean claimsEveryKey() {
     return share == WeightLevel.NONE && rule().readsEveryEvent() && !rule().mayLag(site.closedMs());
+  }
+
+  /** Whether the site is one of many, and has an allowance for a crowd's harmless events. */
+  public boolean mayWatch() {
+    return plan == Plan.ADAPTIVE && Lane.isOneOfMany(allowance.last());
   }
 
   boolean hasSliver(long timeMs) {

@@ -30,6 +30,9 @@ public final class Responder {
   /** So many events are always worth pushing to reach a level that was asked for. */
   private static final int FEW_EVENTS = 16;
 
+  /** A key with more events here is at home, and one claim holds them more cheaply. */
+  private static final int MOST_WATCHED = 64;
+
   private static final int NEXT_TO_NOTHING = 2;
 
   /** A key with more events than this is too dear to read for the sake of tidiness. */
@@ -237,10 +240,39 @@ public final class Responder {
     if (!isCheapToRead()) {
       return;
     }
-    if (hasLeft()) {
+    if (level == WeightLevel.NONE && allowancesHoldNearlyAll()) {
+      watch();
+    } else if (hasLeft()) {
       release();
     } else {
       cut(Time.MAX_TIME, level, 2);
+    }
+  }
+
+  private boolean allowancesHoldNearlyAll() {
+    List<SavedEvent> events = filter.events().from(Time.MIN_TIME);
+    return events.size() <= MOST_WATCHED
+        && rules.stream()
+            .allMatch(
+                rule ->
+                    rule.mayWatch()
+                        && !rule.lags()
+                        && events.stream()
+                                .filter(
+                                    it ->
+                                        rule.allowance().at(it.event().time()) == WeightLevel.NONE)
+                                .count()
+                            <= FEW_EVENTS);
+  }
+
+  /** Gives up all claims. The filter then pushes the events that they were made for. */
+  private void watch() {
+    Statement.Release all =
+        new Statement.Release(lane, key, Time.MAX_TIME, WeightLevel.NONE, List.of());
+    if (!filter.terms().after(all).equals(filter.terms())) {
+      filter.watch();
+      filter.say(all);
+      rules.forEach(rule -> filter.recheckFrom(rule, Time.MIN_TIME));
     }
   }
 

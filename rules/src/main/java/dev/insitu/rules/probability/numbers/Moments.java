@@ -13,6 +13,8 @@ package dev.insitu.rules.probability.numbers;
  */
 public record Moments(
     double mean, double variance, double skew, int largest, long most, int terms) {
+  public static final Moments NONE = new Moments(0, 0, 0, 0, 0, 0);
+
   /** More than the relative rounding error of adding up a million terms. */
   private static final double ROUNDING = 1e-9;
 
@@ -20,6 +22,47 @@ public record Moments(
   private static final double BERRY_ESSEEN = 0.56;
 
   private static final double NORMAL_TAIL_ERROR = 1e-6;
+
+  /** How far above its mean, in deviations, S is supposed to stay while another amount helps. */
+  private static final double[] DEVIATIONS = {3, 2, 1.4, 1, 0.6, 0.3, 0};
+
+  /** Those of one term, which is this amount with this chance, and else nothing. */
+  public static Moments ofCoin(double chance, int amount) {
+    double miss = 1 - chance;
+    double variance = chance * miss * amount * amount;
+    double skew = variance * amount * (chance * chance + miss * miss);
+    return new Moments(chance * amount, variance, skew, amount, amount, amount > 0 ? 1 : 0);
+  }
+
+  /** Those of the sum of both, which must be independent. */
+  public Moments plus(Moments other) {
+    return new Moments(
+        mean + other.mean,
+        variance + other.variance,
+        skew + other.skew,
+        Math.max(largest, other.largest),
+        most + other.most,
+        terms + other.terms);
+  }
+
+  /**
+   * A bound on P(S + R ≥ need), for an independent R ≥ 0 of which only the mean is known. For any
+   * gap, either S comes within it of the need, or R closes it, which Markov's inequality bounds.
+   */
+  public double reachesAtMost(double need, double extraMean) {
+    if (extraMean == 0) {
+      return reachesAtMost(need);
+    }
+    double bound = 1;
+    for (double deviations : DEVIATIONS) {
+      double gap = need - (mean + deviations * Math.sqrt(variance));
+      if (gap > extraMean && gap < need) {
+        double near = Math.min(1, reachesAtMost(need - gap));
+        bound = Math.min(bound, near + (1 - near) * extraMean / gap * (1 + ROUNDING));
+      }
+    }
+    return bound;
+  }
 
   /** A bound on P(S ≥ need), for a need above 0. Markov's inequality gives E[S] / need. */
   public double reachesAtMost(double need) {

@@ -9,6 +9,7 @@ import dev.insitu.rules.Rule.Aggregate;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.numbers.Coins;
+import dev.insitu.rules.probability.numbers.Moments;
 import dev.insitu.rules.probability.numbers.PagedGroups;
 import dev.insitu.rules.probability.predicates.Odds;
 import java.util.List;
@@ -132,6 +133,11 @@ public final class Count implements Measure {
   @Override
   public RoughTally roughTally(List<Event> events, WorkBudget work) {
     return new RoughTally(total, events, work);
+  }
+
+  @Override
+  public Moments roughMoments(Event event, WorkBudget work) {
+    return RoughTally.momentsOf(total, event, work);
   }
 
   @Override

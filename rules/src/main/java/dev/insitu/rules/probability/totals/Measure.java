@@ -7,6 +7,7 @@ import dev.insitu.rules.Rule;
 import dev.insitu.rules.Rule.Aggregate;
 import dev.insitu.rules.Rule.Demand;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.numbers.Moments;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -48,6 +49,9 @@ public sealed interface Measure permits Count, Sum {
 
   /** A total over these events that is never less. */
   RoughTally roughTally(List<Event> events, WorkBudget work);
+
+  /** Those of the event's term in such a total. */
+  Moments roughMoments(Event event, WorkBudget work);
 
   /** The chance that the event adds anything. */
   double chance(Event event);

@@ -4,6 +4,7 @@ import dev.insitu.rules.Event;
 import dev.insitu.rules.WorkBudget;
 import dev.insitu.rules.probability.numbers.Band;
 import dev.insitu.rules.probability.numbers.Envelope;
+import dev.insitu.rules.probability.numbers.Moments;
 import dev.insitu.rules.probability.numbers.Outcomes;
 import dev.insitu.rules.probability.numbers.Threshold;
 import dev.insitu.rules.probability.numbers.Tosses;
@@ -32,12 +33,24 @@ public final class RoughTally {
     for (int event = 0; event < chances.length; event++) {
       total.list(events.get(event), outcomes, work);
       chances[event] = outcomes.chance();
-      amounts[event] = total.groupCount() < 0 ? 0 : 1;
-      for (int i = 0; i < outcomes.size(); i++) {
-        amounts[event] = Math.max(amounts[event], outcomes.amount(i, 0));
-      }
+      amounts[event] = largestAmount(total, outcomes);
       mean += chances[event] * amounts[event];
     }
+  }
+
+  /** Those of one event's coin. */
+  static Moments momentsOf(Totals total, Event event, WorkBudget work) {
+    Outcomes outcomes = new Outcomes(1);
+    total.list(event, outcomes, work);
+    return Moments.ofCoin(outcomes.chance(), largestAmount(total, outcomes));
+  }
+
+  private static int largestAmount(Totals total, Outcomes outcomes) {
+    int amount = total.groupCount() < 0 ? 0 : 1;
+    for (int i = 0; i < outcomes.size(); i++) {
+      amount = Math.max(amount, outcomes.amount(i, 0));
+    }
+    return amount;
   }
 
   /**

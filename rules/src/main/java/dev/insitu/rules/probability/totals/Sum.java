@@ -10,6 +10,7 @@ import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Rule;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.rules.probability.numbers.Moments;
 import dev.insitu.rules.probability.predicates.Odds;
 import java.util.List;
 
@@ -70,6 +71,11 @@ public final class Sum implements Measure {
   @Override
   public RoughTally roughTally(List<Event> events, WorkBudget work) {
     return new RoughTally(total, events, work);
+  }
+
+  @Override
+  public Moments roughMoments(Event event, WorkBudget work) {
+    return RoughTally.momentsOf(total, event, work);
   }
 
   @Override
