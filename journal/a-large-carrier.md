@@ -108,3 +108,6 @@ The two runs took about 110 core-hours.
 | With allowances, each pull goes to all sites. | Headers are two thirds of the lines' bytes under three rules. With 24, pulls and limits come first in the collapse, and a flood of pushes follows. | Call centres are near many rules at once. Let such a key be watched at the sites, so that it is asked for once and not in each beat. |
 | A team of three has 24 cores. | With 24 rules, 30 to 36 threads wanted one. [Four fifths of the shards' time](hundreds-of-slow-sites.md) went to evaluating keys that have hundreds of sites. | Larger teams are untried. |
 | The standing claims of 300 million phones were never loaded. | With allowances, a roll call leaves few. | Play days of the doubtful calls only. |
+
+## The fifth run: questions
+[A crowd's keys](keys-of-a-crowd.md) are cheaper, and so are claims, alerts and the sites' work. One machine can't play the sites of 300 million phones under many rules. Do 24 rules now hold at 350,000 events a second, through the surge and a location's loss? What gives way first under 200?
