@@ -490,6 +490,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [An edit that dropped a list, or added `FROM NOW`, forgot a rule's history](edit-that-drops-a-list.md)
 - [A cut-off site used a list's entry after it had expired](expired-entry-at-a-cut-off-site.md)
 - [Two cuts with a short return between them gave a needless gap](short-returns-added-up.md)
+- [A debt passed from cut to cut, until it gave a gap](debt-passed-from-cut-to-cut.md)
 - [Alerts named a site that had come back during an outage](site-that-returned-unnoticed.md)
 - [An event with a long text held windows that it had no part in](naming-the-rules-that-reject.md)
 - [An alert referred to blocks that were lost with its owner](references-to-lost-blocks.md)

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -40,12 +41,16 @@ public final class Checkpointer {
   private final Topology topology;
   private final AlertProposer proposer;
   private final IntFunction<Checkpoint> logged;
+  private final Predicate<String> owes;
   private final SiteStreams streams;
   private final ShardDispatcher dispatcher;
   private long number;
   private long begunMs;
   private long regularMs;
   private long statementsBefore;
+
+  /** The beat of the last round that was begun to end a debt. */
+  private long promptBeat = Long.MIN_VALUE;
 
   /** Whether this round is only for the shards that have just caught up. */
   private boolean isEarly;
@@ -65,11 +70,13 @@ public final class Checkpointer {
       Topology topology,
       AlertProposer proposer,
       IntFunction<Checkpoint> logged,
+      Predicate<String> owes,
       SiteStreams streams,
       ShardDispatcher dispatcher) {
     this.topology = topology;
     this.proposer = proposer;
     this.logged = logged;
+    this.owes = owes;
     this.streams = streams;
     this.dispatcher = dispatcher;
   }
@@ -82,8 +89,12 @@ public final class Checkpointer {
       return;
     }
     boolean busy = dispatcher.statements() - statementsBefore >= MANY_STATEMENTS;
-    isEarly = Math.abs(nowMs - regularMs) < (busy ? LEAST_INTERVAL_MS : INTERVAL_MS);
-    if (!isEarly) {
+    boolean endsADebt = mayEndADebt(topology.beatOf(nowMs) - 1);
+    long latestBeat = topology.beatOf(nowMs) - (endsADebt ? 1 : LAG_BEATS);
+    boolean isDue = Math.abs(nowMs - regularMs) >= (busy ? LEAST_INTERVAL_MS : INTERVAL_MS);
+    isEarly = !isDue && !endsADebt;
+    promptBeat = endsADebt ? latestBeat : promptBeat;
+    if (isDue) {
       regularMs = nowMs;
       statementsBefore = dispatcher.statements();
     }
@@ -91,9 +102,25 @@ public final class Checkpointer {
     begunMs = nowMs;
     awaited = isEarly ? loadedButBehind(nowMs) : dispatcher.owned();
     gathered.clear();
-    long latestBeat = topology.beatOf(nowMs) - LAG_BEATS;
     Shards.forEach(
         awaited, shard -> dispatcher.shard(shard).checkpoint(number, received(shard, latestBeat)));
+  }
+
+  /**
+   * A site's debt stands until a checkpoint shows that its backlog is decided, and a further fault
+   * would add to it meanwhile. So one follows at once when a site that owes has caught up.
+   */
+  private boolean mayEndADebt(long beat) {
+    return streams.unfinished() == Shards.NONE
+        && streams.all().stream()
+            .filter(stream -> stream.heard)
+            .anyMatch(
+                stream -> {
+                  long backBeat = topology.beatOf(stream.changedMs);
+                  return promptBeat <= backBeat
+                      && backBeat < Math.min(beat, stream.closedBeat)
+                      && owes.test(stream.site.name());
+                });
   }
 
   /** The work of their load would be lost with this owner. */

@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.lab.promises.Stage;
 import dev.insitu.lab.simulator.Machine;
+import dev.insitu.protocol.message.Command;
 import dev.insitu.testing.KnownBug;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -76,10 +78,21 @@ class NeedlessGapTest {
   }
 
   @Test
+  void norDoTheyIfTheOwnerFailsSomeSecondsAfterTheFirst() {
+    assertThat(gapsOfTwoCutsAroundATakeover(4_000)).isEmpty();
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Only the next checkpoints tell the log that the first backlog was decided.",
       withExceptions = KnownBug.class)
   void norDoTheyIfTheOwnerFailsBetweenThem() {
+    List<Command.Gap> gaps = gapsOfTwoCutsAroundATakeover(3_000);
+
+    KnownBug.breaks(() -> assertThat(gaps).isEmpty());
+  }
+
+  private static List<Command.Gap> gapsOfTwoCutsAroundATakeover(long returnMs) {
     Stage plain = new Stage(Stage.RULES);
     plain.pass(2 * MINUTE_MS);
     plain.cut("s0");
@@ -87,7 +100,7 @@ class NeedlessGapTest {
     plain.pass(MINUTE_MS);
     standStill(plain, 35 * MINUTE_MS);
     plain.heal("s0");
-    plain.pass(3_000);
+    plain.pass(returnMs);
     assertThat(plain.alerts()).hasSize(1);
 
     plain.cut("s0");
@@ -97,7 +110,32 @@ class NeedlessGapTest {
     plain.heal("s0");
     plain.pass(15_000);
 
-    KnownBug.breaks(() -> assertThat(plain.gaps()).isEmpty());
+    return plain.gaps();
+  }
+
+  /** Each new owner passes the debt of the site that has just returned on to the next to leave. */
+  @Test
+  @Tag("slow")
+  void aRowOfCutsAndTakeoversDoesNotAgeEventsThatWereLongDecided() {
+    Stage plain = new Stage(Stage.RULES);
+    plain.pass(2 * MINUTE_MS);
+    int rounds = 15;
+    for (int round = 0; round < rounds; round++) {
+      String away = "s" + round % 3;
+      plain.cut(away);
+      plain.restartCoordinators();
+      for (String site : List.of("s0", "s1", "s2")) {
+        long timeMs = plain.world.sites.get(site).get(0).nowMs() - 58 * MINUTE_MS;
+        plain.save(site, Collections.nCopies(2, site + "/" + round), 1, timeMs);
+      }
+      plain.pass(20_000);
+      plain.heal(away);
+      plain.pass(10_000);
+    }
+    plain.pass(MINUTE_MS);
+
+    assertThat(plain.alerts()).hasSize(3 * rounds);
+    assertThat(plain.gaps()).isEmpty();
   }
 
   private static void standStill(Stage stage, long spanMs) {
