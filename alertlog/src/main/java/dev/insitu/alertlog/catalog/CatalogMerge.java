@@ -1,5 +1,7 @@
 package dev.insitu.alertlog.catalog;
 
+import dev.insitu.protocol.proto.ForgottenStamps;
+import java.util.Optional;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Message;
@@ -72,7 +74,43 @@ record CatalogMerge(
 
   private long ownMs(String name) {
     RuleStamp stamp = ownStamps.get(name);
-    return stamp == null ? Time.MIN_TIME : stamp.getRequestedMs();
+    if (stamp != null) {
+      return stamp.getRequestedMs();
+    }
+    // The order in which two catalogs come back must not matter, so this mirrors lostStamp.
+    ForgottenStamps forgotten = own.extras().getForgotten();
+    return forgotten.hasOldest()
+            && listedIn(lost, name)
+                .filter(
+                    it ->
+                        it.getChangedMs() <= forgotten.getMissedAfterMs()
+                            || it.getChangedMs() >= forgotten.getMissedBeforeMs())
+                .isPresent()
+        ? forgotten.getOldest().getRequestedMs()
+        : Time.MIN_TIME;
+  }
+
+  /** What this log must remember of the lost catalog, if that has forgotten later deletions. */
+  Optional<ForgottenStamps> forgotten() {
+    List<RuleStamp> stamps = lost.extras().getStampsList();
+    ForgottenStamps known = own.extras().getForgotten();
+    return Optional.of(stamps)
+        .filter(any -> stamps.size() >= MOST_STAMPS && lost.level().allows(FeatureLevel.V15))
+        .map(any -> stamps.get(stamps.size() - 1))
+        .filter(it -> !known.hasOldest() || it.getRequestedMs() > known.getOldest().getRequestedMs())
+        .map(
+            oldest ->
+                ForgottenStamps.newBuilder()
+                    .setOldest(oldest)
+                    .setMissedAfterMs(lost.recoveredMs())
+                    .setMissedBeforeMs(lost.beganMs())
+                    .build());
+  }
+
+  private static Optional<RuleStamp> listedIn(Message.Catalog catalog, String name) {
+    return catalog.extras().getStampsList().stream()
+        .filter(stamp -> stamp.getName().equals(name))
+        .findAny();
   }
 
   /**
@@ -81,9 +119,7 @@ record CatalogMerge(
    */
   RuleStamp lostStamp(String name) {
     List<RuleStamp> stamps = lost.extras().getStampsList();
-    return stamps.stream()
-        .filter(stamp -> stamp.getName().equals(name))
-        .findAny()
+    return listedIn(lost, name)
         .orElseGet(
             () ->
                 stamps.size() >= MOST_STAMPS && !hasMissedChangeOf(name)

@@ -457,6 +457,9 @@ public final class Rulebook {
     } else if (lanes.all().stream().anyMatch(lane -> lane.id() < firstFree)) {
       lanes.reopen(lanes.all());
     }
+    if (level().allows(FeatureLevel.V17)) {
+      merge.forgotten().ifPresent(it -> extras = extras.toBuilder().setForgotten(it).build());
+    }
     addFilled(lost.extras(), true);
     addRemovals(lost.extras().getRemovalsList());
     // The result is only just newer than its parts. Dated now, an old catalog that was taken back

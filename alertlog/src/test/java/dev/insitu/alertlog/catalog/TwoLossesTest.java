@@ -1,5 +1,7 @@
 package dev.insitu.alertlog.catalog;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.alertlog.AlertLogStateMachine;
@@ -71,6 +73,34 @@ class TwoLossesTest {
     changeOthers(second, CatalogMerge.MOST_STAMPS);
 
     assertThat(merged(FeatureLevel.NEWEST, first, second)).isEqualTo(DELETED);
+    assertThat(merged(FeatureLevel.NEWEST, second, first)).isEqualTo(DELETED);
+  }
+
+  /** One loss is enough. The stale catalog may also bring a change that only its site knew of. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Tag("slow")
+  void aSiteThatMissedADeletionAndThousandsOfChangesDoesNotBringTheRuleBack(boolean bringsMore) {
+    AlertLogStateMachine first = emptied(FeatureLevel.NEWEST);
+    put(first, "kept", CHANGED);
+    Message.Catalog stale = first.catalog();
+    apply(first, new Command.DeleteRule("kept", ++nowMs));
+    changeOthers(first, CatalogMerge.MOST_STAMPS);
+    if (bringsMore) {
+      AlertLogStateMachine apart = emptied(FeatureLevel.NEWEST);
+      apply(apart, new Command.Recover(stale, 0, ++nowMs));
+      put(apart, "new", text("new", 2));
+      stale = apart.catalog();
+    }
+
+    AlertLogStateMachine last = emptied(FeatureLevel.NEWEST);
+    apply(last, new Command.Recover(first.catalog(), 0, ++nowMs));
+    apply(last, new Command.Recover(stale, 0, ++nowMs));
+
+    assertThat(last.ruleSet().rule("kept").newest()).isEmpty();
+    assertThat(last.ruleSet().rule("new").newest().isPresent()).isEqualTo(bringsMore);
+    assertThat(last.catalog().lanes().stream().flatMap(lane -> lane.members().stream()))
+        .noneMatch(member -> member.text().equals(CHANGED) && member.untilMs() > nowMs);
   }
 
   private List<String> textsAfterTwoLosses(FeatureLevel level, int otherNames) {
