@@ -494,6 +494,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Alerts named a site that had come back during an outage](site-that-returned-unnoticed.md)
 - [An event with a long text held windows that it had no part in](naming-the-rules-that-reject.md)
 - [An alert referred to blocks that were lost with its owner](references-to-lost-blocks.md)
+- [A deleted rule came back in one order of two catalogs](forgotten-deletions.md)
+- [Known losses and wrong answers that stay open](what-stays-open-in-0.10.0.md)
 - [After a long SETTLE, a cut of minutes turned a match into a gap](long-settle-and-a-short-cut.md)
 - [A member that had been frozen saved events at wrong times](frozen-member-misdated-a-batch.md)
 - [Open bugs in which a match expires before it can be judged](matches-that-expire.md)

@@ -1,14 +1,14 @@
 package dev.insitu.alertlog.catalog;
 
-import dev.insitu.protocol.proto.ForgottenStamps;
-import java.util.Optional;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.message.Message;
+import dev.insitu.protocol.proto.ForgottenStamps;
 import dev.insitu.protocol.proto.RuleStamp;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -97,7 +97,8 @@ record CatalogMerge(
     return Optional.of(stamps)
         .filter(any -> stamps.size() >= MOST_STAMPS && lost.level().allows(FeatureLevel.V15))
         .map(any -> stamps.get(stamps.size() - 1))
-        .filter(it -> !known.hasOldest() || it.getRequestedMs() > known.getOldest().getRequestedMs())
+        .filter(
+            it -> !known.hasOldest() || it.getRequestedMs() > known.getOldest().getRequestedMs())
         .map(
             oldest ->
                 ForgottenStamps.newBuilder()
