@@ -9,19 +9,25 @@ import dev.insitu.replication.disk.DamagedFileException;
 import dev.insitu.replication.disk.FileScrubber;
 import dev.insitu.server.runtime.RocksDbFiles;
 import dev.insitu.site.log.Batch;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
+import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -55,7 +61,7 @@ import org.slf4j.LoggerFactory;
  * together, so both a crash and a snapshot leave the state after some whole batch.
  *
  * <p>The latest batches wait on the heap as {@link UnwrittenRows}. No reader can tell: a lookup
- * goes there first, and whatever else needs them has them written.
+ * goes there first, and whatever else needs them merges them in or has them written.
  */
 public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RocksDbStore.class);
@@ -64,6 +70,10 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   private static final int CHECK_OPEN_FILES = 32;
   private static final int CHECKPOINT_TRIES = 4;
   private static final int BLOOM_BITS_PER_KEY = 10;
+
+  // With so many unwritten rows another thread writes them, and with the most the writer waits.
+  private static final long USUAL_UNWRITTEN_BYTES = 1 << 20;
+  private static final long MOST_UNWRITTEN_BYTES = 4 << 20;
 
   /** The file that marks the contents as wrong. */
   private static final String REJECTED = "rejected";
@@ -91,6 +101,10 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
   /** Held while unwritten rows go to RocksDB, so that they reach it in their order. */
   private final Object writing = new Object();
 
+  private final ExecutorService background =
+      Executors.newSingleThreadExecutor(new DefaultThreadFactory("alert-store", true));
+  private final AtomicBoolean isCatchingUp = new AtomicBoolean();
+  private volatile @Nullable Thread writer;
   private @Nullable RocksDB db;
 
   /** Opens the store in a folder of its own, with what it held before or empty. */
@@ -180,28 +194,69 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
 
   @Override
   public void scan(Table table, byte[] from, byte[] until, BiPredicate<byte[], byte[]> visitor) {
+    NavigableMap<byte[], Write> latest = unwritten.between(table, from, until);
     use(
         db -> {
-          if (unwritten.hasAny(table, from, until)) {
+          // Nothing changes while the writer reads. Any other thread needs RocksDB's snapshot.
+          if (!latest.isEmpty() && !Thread.currentThread().equals(writer)) {
             catchUp(db);
+            latest.clear();
           }
-          return RocksDbFiles.scan(db, handle(table), from, until, visitor);
+          BiPredicate<byte[], byte[]> merging =
+              (key, value) ->
+                  showBefore(key, latest, visitor)
+                      && (latest.containsKey(key) || visitor.test(key, value));
+          return RocksDbFiles.scan(db, handle(table), from, until, merging)
+              && showBefore(until, latest, visitor);
         });
+  }
+
+  /** Shows and removes the rows before a key, and returns whether the visitor wanted them all. */
+  private static boolean showBefore(
+      byte[] key, NavigableMap<byte[], Write> rows, BiPredicate<byte[], byte[]> visitor) {
+    while (!rows.isEmpty() && Arrays.compareUnsigned(rows.firstKey(), key) < 0) {
+      if (rows.pollFirstEntry().getValue() instanceof Put put
+          && !visitor.test(put.key(), put.value())) {
+        return false;
+      }
+    }
+    return true;
   }
 
   @Override
   public void write(Batch batch) {
+    writer = Thread.currentThread();
     use(
         db -> {
           if (deletesRange(batch)) {
             // An unwritten row would hide what this batch does to it.
             catchUp(db);
             writeAll(db, List.of(batch.writes()));
-          } else if (unwritten.add(batch)) {
+            return true;
+          }
+          long bytes = unwritten.add(batch);
+          if (bytes >= MOST_UNWRITTEN_BYTES) {
             catchUp(db);
+          } else if (bytes >= USUAL_UNWRITTEN_BYTES && !isCatchingUp.getAndSet(true)) {
+            background.execute(this::catchUpInBackground);
           }
           return true;
         });
+  }
+
+  private void catchUpInBackground() {
+    try {
+      use(
+          db -> {
+            catchUp(db);
+            return true;
+          });
+    } catch (UncheckedIOException closedOrFailed) {
+      // The rows stay, so the writer is soon told the same.
+      LOG.debug("The alert store takes no writes", closedOrFailed);
+    } finally {
+      isCatchingUp.set(false);
+    }
   }
 
   private static boolean deletesRange(Batch batch) {
@@ -480,6 +535,7 @@ public final class RocksDbStore implements KeyValueStore, AutoCloseable {
       // As after a crash, the log brings those batches again.
       LOG.warn("The alert store has not kept its latest writes: {}", failure.getMessage());
     } finally {
+      background.shutdown();
       closeDatabase();
       resources.forEach(RocksObject::close);
       lock.writeLock().unlock();

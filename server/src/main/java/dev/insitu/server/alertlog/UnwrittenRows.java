@@ -20,8 +20,6 @@ import org.jspecify.annotations.Nullable;
  * keys. Safe for concurrent use, but only one thread at a time may hand rows over.
  */
 final class UnwrittenRows {
-  private static final int MOST_BYTES = 1 << 20;
-
   /** About the heap of a row, besides its key and its value. */
   private static final int ROW_BYTES = 80;
 
@@ -32,9 +30,10 @@ final class UnwrittenRows {
   private Map<Table, NavigableMap<byte[], Write>> leaving = Map.of();
 
   private long bytes;
+  private long leavingBytes;
 
-  /** Takes a batch that deletes no range, and returns whether it is time to hand the rows over. */
-  synchronized boolean add(Batch batch) {
+  /** Takes a batch that deletes no range, and returns about the heap of all rows. */
+  synchronized long add(Batch batch) {
     for (Write write : batch.writes()) {
       if (write instanceof Put put) {
         rowsOf(put.table()).put(put.key(), put);
@@ -45,7 +44,7 @@ final class UnwrittenRows {
         bytes += ROW_BYTES + delete.key().length;
       }
     }
-    return bytes >= MOST_BYTES;
+    return bytes + leavingBytes;
   }
 
   private NavigableMap<byte[], Write> rowsOf(Table table) {
@@ -62,15 +61,16 @@ final class UnwrittenRows {
     return rows == null ? null : rows.get(key);
   }
 
-  /** Whether RocksDB may lack a write in {@code [from, until)}. */
-  synchronized boolean hasAny(Table table, byte[] from, byte[] until) {
-    return hasAny(gathering.get(table), from, until) || hasAny(leaving.get(table), from, until);
-  }
-
-  private static boolean hasAny(
-      @Nullable NavigableMap<byte[], Write> rows, byte[] from, byte[] until) {
-    byte[] first = rows == null ? null : rows.ceilingKey(from);
-    return first != null && Arrays.compareUnsigned(first, until) < 0;
+  /** A copy of the last writes in {@code [from, until)}. */
+  synchronized NavigableMap<byte[], Write> between(Table table, byte[] from, byte[] until) {
+    NavigableMap<byte[], Write> found = new TreeMap<>(Arrays::compareUnsigned);
+    for (Map<Table, NavigableMap<byte[], Write>> rows : List.of(leaving, gathering)) {
+      NavigableMap<byte[], Write> own = rows.get(table);
+      if (own != null && Arrays.compareUnsigned(from, until) < 0) {
+        found.putAll(own.subMap(from, until));
+      }
+    }
+    return found;
   }
 
   /** All rows so far, by table. They are still found here until {@link #onWritten}. */
@@ -79,12 +79,14 @@ final class UnwrittenRows {
     leaving.forEach((table, rows) -> rows.forEach(rowsOf(table)::putIfAbsent));
     leaving = gathering;
     gathering = new EnumMap<>(Table.class);
+    leavingBytes += bytes;
     bytes = 0;
     return leaving.values().stream().map(Map::values).toList();
   }
 
   synchronized void onWritten() {
     leaving = Map.of();
+    leavingBytes = 0;
   }
 
   synchronized void clear() {

@@ -40,6 +40,16 @@ class RocksDbStoreTest {
     return rows;
   }
 
+  private static List<Long> firstKeys(KeyValueStore store, Table table, long from, int limit) {
+    List<Long> keys = new ArrayList<>();
+    store.scan(
+        table,
+        Rows.of(from),
+        Rows.of(from + 9),
+        (key, value) -> keys.add(Rows.number(key, 1)) && keys.size() < limit);
+    return keys;
+  }
+
   private static void putInEveryTable(KeyValueStore store, long value) {
     Batch batch = new Batch();
     for (Table table : Table.values()) {
@@ -71,7 +81,7 @@ class RocksDbStoreTest {
     }
   }
 
-  /** Few scans come between these writes, so most of them wait on the heap. */
+  /** Few other threads scan between these writes, so most of them wait on the heap. */
   @Test
   void everyReaderSeesTheWritesThatRocksDbHasYetToGet() throws IOException {
     Random random = new Random(2);
@@ -87,8 +97,12 @@ class RocksDbStoreTest {
               assertThat(rows(view, table, -30, 30)).isEqualTo(rows(model, table, -30, 30));
             }
           } else if (random.nextInt(50) == 0) {
-            assertThat(rows(store, table, key, key + 1))
+            assertThat(CompletableFuture.supplyAsync(() -> rows(store, table, key, key + 1)).join())
                 .isEqualTo(rows(model, table, key, key + 1));
+          } else {
+            int limit = 1 + random.nextInt(8);
+            assertThat(firstKeys(store, table, key, limit))
+                .isEqualTo(firstKeys(model, table, key, limit));
           }
           Batch batch = new Batch();
           batch.put(table, Rows.of(key), Rows.of(new byte[step % 100 == 0 ? 1 << 20 : 0], step));
