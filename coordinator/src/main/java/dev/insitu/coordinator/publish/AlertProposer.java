@@ -54,6 +54,9 @@ public final class AlertProposer implements Proposer {
    */
   private static final int BLOCK_WINDOW_DIVISOR = 2;
 
+  /** What a name takes in an entry that has spelled it. */
+  private static final int BYTES_PER_NAME = 2;
+
   /** In place of a position, for a command that needs no {@link Command.Fence}. */
   public static final long UNFENCED = Long.MAX_VALUE;
 
@@ -198,7 +201,7 @@ public final class AlertProposer implements Proposer {
   @Override
   public Ticket propose(Command command, Supplier<Outbox.Shown> shown, Premises premises) {
     Outbox.Shown events = shown.get();
-    int bytes = CommandCodec.encode(List.of(command)).length;
+    int bytes = bytesOf(command);
     Object name = flowOf(command);
     Ticket ticket = new Ticket();
     synchronized (this) {
@@ -207,6 +210,21 @@ public final class AlertProposer implements Proposer {
       flow.queuedBytes += bytes;
     }
     return ticket;
+  }
+
+  /** What it adds to an entry. That spells each site's name once, however many alerts name it. */
+  private static int bytesOf(Command command) {
+    Command bare = command;
+    int named = 0;
+    if (command instanceof Command.Alert alert) {
+      named = alert.unheard().size();
+      bare = alert.withUnheard(List.of());
+    } else if (command instanceof Command.Counted it) {
+      named = it.window().unheard().size();
+      Command.Alert window = it.window().withUnheard(List.of());
+      bare = new Command.Counted(window, it.part(), it.parts(), it.events(), it.inBlocks());
+    }
+    return CommandCodec.encode(List.of(bare)).length + BYTES_PER_NAME * named;
   }
 
   /** The events of a window go with its alert, unless they would hold up the rule's others. */

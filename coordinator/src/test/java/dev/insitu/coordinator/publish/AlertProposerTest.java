@@ -55,6 +55,18 @@ class AlertProposerTest {
   }
 
   @Test
+  void alertsThatNameManySitesFillTheWindowWithWhatTheirEntriesTake() {
+    List<String> slow = IntStream.range(0, 300).mapToObj(seat -> "exchange-" + seat).toList();
+    for (int endMs = 0; endMs < 3000; endMs++) {
+      proposer.propose(alert("busy", endMs).withoutEvidence().withUnheard(slow));
+    }
+    proposer.flush();
+
+    assertThat(entries.stream().mapToInt(entry -> entry.length).sum())
+        .isBetween(AlertProposer.WINDOW_BYTES * 3 / 4, AlertProposer.WINDOW_BYTES);
+  }
+
+  @Test
   void aFullRuleHoldsBackNoOther() {
     for (long endMs = 0; !proposer.isFull("busy"); endMs++) {
       proposer.propose(alert("busy", endMs));
