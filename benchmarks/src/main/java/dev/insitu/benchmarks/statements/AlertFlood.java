@@ -3,6 +3,9 @@ package dev.insitu.benchmarks.statements;
 import dev.insitu.alertlog.store.KeyValueStore;
 import dev.insitu.protocol.bounds.Steps;
 import dev.insitu.protocol.cluster.Topology;
+import dev.insitu.protocol.codec.coding.RangeEncoder;
+import dev.insitu.protocol.codec.link.EntryModel;
+import dev.insitu.protocol.codec.link.LinkEncoder;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.Script;
 import dev.insitu.rules.Value;
@@ -31,13 +34,27 @@ final class AlertFlood {
   private static final int WARM_UP_BEATS = 12;
   private static final int MEASURED_BEATS = 8;
 
-  private record Reading(long nanos, long logNanos, long proposerNanos, long bytes, long records) {}
+  private record Reading(
+      long nanos,
+      long logNanos,
+      long proposerNanos,
+      long bytes,
+      long records,
+      long linkNanos,
+      long linkBytes) {}
 
   private final Owner owner;
   private final SplittableRandom random;
 
   /** By seat, what the sites have saved in each of the last beats, the oldest first. */
   private final Queue<List<List<Statement>>> saved = new ArrayDeque<>();
+
+  // One link on which the entries go to another coordinator.
+  private final RangeEncoder coder = new RangeEncoder(LinkEncoder.VERSION);
+  private final EntryModel link = new EntryModel(coder);
+  private final Queue<byte[]> unsent = new ArrayDeque<>();
+  private long linkNanos;
+  private long linkBytes;
 
   private long nowMs = 1_800_000_000_000L;
   private long keys;
@@ -46,6 +63,7 @@ final class AlertFlood {
   AlertFlood(KeyValueStore store, long seed) {
     owner = new Owner(script(), store, SITES, 30_000_000, Steps.NONE);
     owner.slow(AlertFlood::isSlow, SLOW_BEATS);
+    owner.onEntry(unsent::add);
     random = new SplittableRandom(seed);
   }
 
@@ -79,10 +97,12 @@ final class AlertFlood {
     long logNanos = end.logNanos() - start.logNanos();
     long proposerNanos = end.proposerNanos() - start.proposerNanos();
     System.out.printf(
-        "%.0f records and %.1f MB a second. Cores: %.2f applying the log, %.2f making entries,"
-            + " %.2f in the shards%n",
+        "%.0f records and %.1f MB a second, %.2f MB on a link. Cores: %.2f coding for that link,"
+            + " %.2f applying the log, %.2f making entries, %.2f in the shards%n",
         (end.records() - start.records()) / seconds,
         (end.bytes() - start.bytes()) / seconds / 1e6,
+        (end.linkBytes() - start.linkBytes()) / seconds / 1e6,
+        (end.linkNanos() - start.linkNanos()) / seconds / 1e9,
         logNanos / seconds / 1e9,
         proposerNanos / seconds / 1e9,
         (end.nanos() - start.nanos() - logNanos - proposerNanos) / seconds / 1e9);
@@ -90,11 +110,27 @@ final class AlertFlood {
 
   private Reading read() {
     return new Reading(
-        ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(),
+        cpuNanos() - linkNanos,
         owner.logNanos(),
         owner.proposerNanos(),
         owner.logBytes(),
-        owner.records());
+        owner.records(),
+        linkNanos,
+        linkBytes);
+  }
+
+  private static long cpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  private void sendEntries() {
+    long startNanos = cpuNanos();
+    for (byte[] entry; (entry = unsent.poll()) != null; ) {
+      coder.begin();
+      link.code(entry);
+      linkBytes += coder.finish().length;
+    }
+    linkNanos += cpuNanos() - startNanos;
   }
 
   private void play(int beats) {
@@ -114,6 +150,7 @@ final class AlertFlood {
       }
       nowMs += BEAT_MS;
       owner.work(nowMs + BEAT_MS, nowMs % (2 * BEAT_MS) == 0);
+      sendEntries();
     }
   }
 

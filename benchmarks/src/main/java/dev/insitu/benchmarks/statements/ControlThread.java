@@ -8,6 +8,7 @@ import dev.insitu.coordinator.feed.RelayFeed;
 import dev.insitu.coordinator.gateway.CatalogBootstrap;
 import dev.insitu.coordinator.gateway.IncarnationCheck;
 import dev.insitu.coordinator.gateway.ListSender;
+import dev.insitu.coordinator.gateway.RejectionLogger;
 import dev.insitu.coordinator.gateway.SiteGateway;
 import dev.insitu.coordinator.gateway.SiteRouter;
 import dev.insitu.coordinator.intake.ReportReceiver;
@@ -142,6 +143,7 @@ final class ControlThread implements Workers, Network {
             new CatalogBootstrap(SELF, topology, script, Plan.ADAPTIVE, log, proposer),
             new IncarnationCheck(log, proposer),
             new ListSender(log, proposer),
+            new RejectionLogger(log, proposer),
             viewOf(nobody()),
             receiver,
             new RelayFeed(

@@ -43,6 +43,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -78,6 +79,7 @@ final class Owner implements Workers {
   private long logBytes;
   private IntPredicate isSlow = seat -> false;
   private int slowBeats;
+  private Consumer<byte[]> onEntry = entry -> {};
   private long logNanos;
   private long proposerNanos;
 
@@ -159,6 +161,10 @@ final class Owner implements Workers {
   void slow(IntPredicate seats, int beats) {
     isSlow = seats;
     slowBeats = beats;
+  }
+
+  void onEntry(Consumer<byte[]> listener) {
+    onEntry = listener;
   }
 
   /** Hands the shards what has been taken, and does all the work that follows. */
@@ -299,6 +305,7 @@ final class Owner implements Workers {
   private CompletableFuture<?> append(byte[] entry) {
     logBytes += entry.length;
     entries.add(entry);
+    onEntry.accept(entry);
     return CompletableFuture.completedFuture(null);
   }
 

@@ -1,6 +1,7 @@
 package dev.insitu.protocol.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.codec.coding.RangeDecoder;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -203,6 +205,63 @@ class EntryModelTest {
       pipe.assertCarries(entry);
     }
     pipe.assertCarries(new byte[0]);
+  }
+
+  @Test
+  void aHundredSitesThatEachAlertNamesTakeAFewBytes() {
+    Random random = new Random(1);
+    Pipe other = new Pipe();
+    long extraBytes = 0;
+    for (int beat = 0; beat < 500; beat++) {
+      Command.Alert alert = alert(1_799_000_000_000L + 500L * beat, random);
+      int awaited = random.nextInt(100);
+      List<String> slow =
+          IntStream.range(0, 100).filter(it -> it != awaited).mapToObj(it -> "s" + it).toList();
+      extraBytes += pipe.assertCarries(CommandCodec.encode(List.of(alert.withUnheard(slow))));
+      extraBytes -= other.assertCarries(CommandCodec.encode(List.of(alert)));
+    }
+    assertThat(extraBytes / 500).isLessThan(10);
+  }
+
+  @Test
+  void anyListOfSitesArrivesWhateverWasNamedBefore() {
+    Random random = new Random(1);
+    for (int i = 0; i < 2000; i++) {
+      IntStream seats = random.ints(random.nextInt(60), 0, 40);
+      List<String> named =
+          (i % 3 == 0 ? seats : seats.sorted()).mapToObj(seat -> "s".repeat(2 * seat)).toList();
+      pipe.assertCarries(CommandCodec.encode(List.of(alert(0, random).withUnheard(named))));
+    }
+  }
+
+  @Test
+  void aFloodIsOnlyDeflatedUntilItsTimeHasPassed() {
+    int modelledBytes = pipe.assertCarries(burstAt(0));
+    int floodBytes = 0;
+    for (int i = 0; i < 100; i++) {
+      floodBytes = pipe.assertCarries(burstAt(0));
+    }
+    assertThat(floodBytes).isBetween(modelledBytes + 1, burstAt(0).length - 1);
+    assertThat(pipe.assertCarries(burstAt(500))).isLessThan(modelledBytes);
+  }
+
+  @Test
+  void aGarbledEntryOfAFloodIsRefused() {
+    for (int i = 0; i < 100; i++) {
+      pipe.assertCarries(burstAt(0));
+    }
+    byte[] coded = pipe.encode(burstAt(0));
+    coded[coded.length / 2] ^= 1;
+
+    assertThatThrownBy(() -> pipe.decode(coded)).isInstanceOf(WireException.class);
+  }
+
+  private static byte[] burstAt(long afterMs) {
+    Random random = new Random(1);
+    return CommandCodec.encode(
+        Stream.<Command>generate(() -> alert(1_799_000_000_000L + afterMs, random))
+            .limit(300)
+            .toList());
   }
 
   @Test

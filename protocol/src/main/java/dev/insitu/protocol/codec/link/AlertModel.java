@@ -71,6 +71,7 @@ final class AlertModel {
   private final TextModel rules;
   private final TextModel streams;
   private final TextModel sites;
+  private final SiteListModel unheard;
   private final TextModel keys;
   private final PulledEventModel recent;
   private final List<ColumnModel> columns = new ArrayList<>();
@@ -112,6 +113,7 @@ final class AlertModel {
     this.rules = new TextModel(coder, 1);
     this.streams = new TextModel(coder, 1);
     this.sites = new TextModel(coder, 1);
+    this.unheard = new SiteListModel(coder, sites);
   }
 
   Alert code(Alert given) {
@@ -135,7 +137,8 @@ final class AlertModel {
         probabilities.code(given.probability()),
         asOfMs,
         number(Field.RAISED, asOfMs, given.raisedAtMs()),
-        numbers.list(Field.UNHEARD.ordinal(), given.unheard(), "", site -> sites.code(0, site)),
+        unheard.code(
+            numbers.code(Field.UNHEARD.ordinal(), given.unheard().size()), given.unheard()),
         evidence(new Value.Text(key), endMs, given.evidence()));
   }
 

@@ -13,6 +13,9 @@ import dev.insitu.protocol.codec.coding.TextModel;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.SiteCommands.Checkpoint;
 import dev.insitu.protocol.message.SiteCommands.Checkpoint.OpenKey;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -20,6 +23,9 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.zip.CRC32C;
+import java.util.zip.Deflater;
+import java.util.zip.DeflaterInputStream;
+import java.util.zip.InflaterInputStream;
 
 /**
  * Codes the entries of the coordinators' log for one connection between locations. On disk each
@@ -77,7 +83,8 @@ public final class EntryModel {
     PENDING,
     COUNTED,
     LISTED_BEFORE,
-    OUTLINE
+    OUTLINE,
+    DEFLATED
   }
 
   private final Coder coder;
@@ -98,6 +105,7 @@ public final class EntryModel {
   /** The keys of the last checkpoints. Those that wait for a site are listed again and again. */
   private final Map<String, List<OpenKey>> listedByShards = new HashMap<>();
 
+  private final FloodPace flood = new FloodPace();
   private int unmodelledLeft;
   private int listedPlace;
   private long lastFence;
@@ -134,7 +142,9 @@ public final class EntryModel {
     unmodelledLeft -= isSpared ? 1 : 0;
     List<Command> commands = isSpared ? List.of() : commandsOf(given);
     double startBits = coder.positionBits();
-    if (flag(Flag.MODELLED, !commands.isEmpty())) {
+    boolean mayDeflate = coder.format() >= FeatureLevel.V17.linkFormat();
+    boolean isOfFlood = mayDeflate && flood.isExceededBy(commands, given.length);
+    if (flag(Flag.MODELLED, !commands.isEmpty() && !isOfFlood)) {
       byte[] entry =
           CommandCodec.encode(
               numbers.list(Field.COMMANDS.ordinal(), commands, BLANK, this::metered));
@@ -148,8 +158,37 @@ public final class EntryModel {
         return entry;
       }
     }
+    if (mayDeflate && flag(Flag.DEFLATED, isOfFlood)) {
+      return deflated(given);
+    }
     meter.add(given, given.length);
     return bytes(given);
+  }
+
+  /** It takes a quarter of the time of a model, and finds what several rules' alerts share. */
+  private byte[] deflated(byte[] given) {
+    int size = coder.allocate(number(Field.BYTES, 0, given.length), 1);
+    require(size <= MOST_MODELLED_BYTES, "a deflated log entry is too large");
+    boolean isEncoder = given.length > 0;
+    Deflater fast = new Deflater(Deflater.BEST_SPEED);
+    try (InputStream in = new DeflaterInputStream(new ByteArrayInputStream(given), fast, 1 << 16)) {
+      byte[] packed = bytes(in.readAllBytes());
+      meter.add(packed, packed.length);
+      return isEncoder ? given : inflated(packed, size);
+    } catch (IOException garbled) {
+      throw new WireException("a deflated log entry is garbled");
+    } finally {
+      fast.end();
+    }
+  }
+
+  private static byte[] inflated(byte[] packed, int size) throws IOException {
+    try (InputStream in = new InflaterInputStream(new ByteArrayInputStream(packed))) {
+      // Reading to the end has the checksum checked.
+      byte[] entry = in.readNBytes(size + 1);
+      require(entry.length == size, "a deflated log entry has another size");
+      return entry;
+    }
   }
 
   private Command metered(Command given) {

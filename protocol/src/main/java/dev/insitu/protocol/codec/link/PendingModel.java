@@ -28,7 +28,7 @@ final class PendingModel {
   private final DoubleModel probabilities;
   private final TextModel rules;
   private final SteadyModel hashes;
-  private final TextModel sites;
+  private final SiteListModel sites;
   private final TextModel keys;
   private long endMs;
 
@@ -38,7 +38,7 @@ final class PendingModel {
     this.probabilities = new DoubleModel(coder);
     this.rules = new TextModel(coder, 1);
     this.hashes = new SteadyModel(coder, RULE_CONTEXTS);
-    this.sites = new TextModel(coder, 1);
+    this.sites = new SiteListModel(coder, new TextModel(coder, 1));
     this.keys = keys;
   }
 
@@ -52,7 +52,8 @@ final class PendingModel {
     String key = keys.code(0, given.key());
     endMs = numbers.near(Field.END.ordinal(), endMs, given.endMs());
     List<String> awaited =
-        numbers.list(Field.SITES.ordinal(), given.waitingFor(), "", site -> sites.code(0, site));
+        sites.code(
+            numbers.code(Field.SITES.ordinal(), given.waitingFor().size()), given.waitingFor());
     return awaited.isEmpty()
         ? new PendingWindow(rule, key, endMs, 0, awaited)
         : new PendingWindow(
