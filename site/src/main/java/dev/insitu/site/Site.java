@@ -170,9 +170,7 @@ public final class Site {
 
   /** What saving this batch would cost. A client's batch is saved only if that is admitted. */
   public LoadEstimate estimate(Batch batch, int encodedBytes) {
-    return state == null
-        ? LoadEstimate.NOTHING
-        : loads.estimate(state, batch, encodedBytes, admission.countsClaims());
+    return state == null ? LoadEstimate.NOTHING : loads.estimate(state, batch, encodedBytes);
   }
 
   public AdmissionControl admission() {

@@ -92,6 +92,7 @@ public final class ShardDispatcher {
   private long watermark;
   private long promptWatermark;
   private long slowMs = Time.MIN_TIME;
+  private final Map<SiteId, Long> lastSlowMs = new HashMap<>();
   private List<SiteStream> slow = List.of();
   private long previewedWatermark;
   private long beat;
@@ -224,6 +225,13 @@ public final class ShardDispatcher {
   /** When some site was last slow, so that its own keys waited for it. */
   public long slowMs() {
     return slowMs;
+  }
+
+  /** Whether the site has been slow, or has come or gone, since this instant. */
+  public boolean wasDisturbed(SiteId site, long sinceMs) {
+    return environment.sites().atSeat(site.seat()) == null
+        || Math.max(sites.of(site).changedMs, lastSlowMs.getOrDefault(site, Time.MIN_TIME))
+            >= sinceMs;
   }
 
   /** When it last took a shard over. */
@@ -401,6 +409,7 @@ public final class ShardDispatcher {
       promptWatermark = prompt;
       slow = slowNow;
       slowMs = slow.isEmpty() ? slowMs : nowMs;
+      slow.forEach(stream -> lastSlowMs.put(stream.site, nowMs));
       previewedWatermark = previewed;
       beat = nowBeat;
       newReports = false;
@@ -584,7 +593,7 @@ public final class ShardDispatcher {
   }
 
   /** A report for lagging rules ends with their watermarks. */
-  private boolean isCatchUp(SiteId site, List<Statement> report) {
+  public boolean isCatchUp(SiteId site, List<Statement> report) {
     if (report.isEmpty() || !(report.get(report.size() - 1) instanceof Statement.Allowance last)) {
       return false;
     }

@@ -16,7 +16,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.StatementCheck;
 import dev.insitu.coordinator.supervisor.FilterPlanner;
 import dev.insitu.coordinator.supervisor.GapTracker;
-import dev.insitu.coordinator.supervisor.OverloadDetector;
+import dev.insitu.coordinator.supervisor.Governor;
 import dev.insitu.coordinator.work.RescanRequest;
 import dev.insitu.coordinator.work.ShardBatch;
 import dev.insitu.protocol.catalog.Lane;
@@ -58,7 +58,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
   private final ShardDispatcher dispatcher;
   private final GapTracker gaps;
   private final FilterPlanner planner;
-  private final OverloadDetector overload;
+  private final Governor governor;
   private final SiteStreams streams;
 
   private final RecoveryScheduler recovery;
@@ -91,7 +91,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
       RecoveryScheduler recovery,
       GapTracker gaps,
       FilterPlanner planner,
-      OverloadDetector overload) {
+      Governor governor) {
     this.topology = topology;
     this.alertLog = alertLog;
     this.streams = streams;
@@ -99,7 +99,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
     this.recovery = recovery;
     this.gaps = gaps;
     this.planner = planner;
-    this.overload = overload;
+    this.governor = governor;
     streams.all().stream().filter(stream -> !stream.early.isEmpty()).forEach(busy::add);
     this.lateness = new LatenessNotice(topology, alertLog);
     this.frontiers = new Frontiers(topology, alertLog, streams, dispatcher, recovery);
@@ -463,7 +463,7 @@ public final class ReportReceiver implements SiteGateway.Owner {
       stream.resumedMs = nowMs;
     }
     if (feed == null) {
-      overload.onReports(stream.site, reports.statements().size(), stream.closedBeat, nowMs);
+      governor.onReports(stream.site, reports, stream.closedBeat, nowMs);
     }
     // A closed beat stays closed. A site that took one back would pass for slow, and be waited for.
     stream.closedBeat =

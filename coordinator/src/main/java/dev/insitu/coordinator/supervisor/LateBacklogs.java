@@ -51,7 +51,11 @@ public final class LateBacklogs {
       return;
     }
     long savedMs = nowMs - alert.latencyMs();
-    long backMs = outageEndMs();
+    // Among many sites, one is always slow or just back. That excuses only the alerts that need it.
+    long backMs =
+        alert.needed().stream().anyMatch(site -> shards.wasDisturbed(site, savedMs))
+            ? outageEndMs()
+            : shards.acquiredMs();
     // Short outages in a row make matches old too.
     if (savedMs < backMs - Timeouts.LONG_OUTAGE_MS
         && alertLog.longAbsenceEndMs() > Math.max(savedMs, backMs - Timeouts.LONG_OUTAGE_MS)) {

@@ -334,6 +334,7 @@ public final class LaneEvaluator {
         Obligation owed = key.owe(member.id());
         owed.sinceMs = Math.min(owed.sinceMs, sinceMs);
         joinBacklog(owed, member);
+        charge(member, units / doubted.size());
       }
       if (stage == Triage.UNWEIGHED
           && unweighed != null
@@ -347,7 +348,10 @@ public final class LaneEvaluator {
         Obligation owed = key.owe(member.id());
         Span wasInProgress = owed.ends;
         Span wasPending = owed.pending;
-        units += rules.evaluate(owed, member, unweighed, fresh, turn, budget);
+        int proposed = key.proposed.size();
+        long spent = rules.evaluate(owed, member, unweighed, fresh, turn, budget);
+        charge(member, spent + UNITS_PER_ALERT * Math.max(0, key.proposed.size() - proposed));
+        units += spent;
         if (key.fetch != null) {
           continue;
         } else if (!isStillListed(owed, wasPending)) {
@@ -365,6 +369,11 @@ public final class LaneEvaluator {
       key.hasStatements = false;
     }
     return units;
+  }
+
+  /** All work is some rule's, so that the costliest can give way under overload. */
+  private void charge(LaneRule rule, long units) {
+    workByRule.merge(rule.rule().name(), units, Long::sum);
   }
 
   /**

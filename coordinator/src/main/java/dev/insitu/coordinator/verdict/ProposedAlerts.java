@@ -6,6 +6,7 @@ import dev.insitu.coordinator.lane.Obligation;
 import dev.insitu.coordinator.lane.OpenKey;
 import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.coordinator.publish.Premises;
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.work.Blocker;
 import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.coordinator.work.ShardOutput;
@@ -17,6 +18,7 @@ import dev.insitu.protocol.message.Command;
 import dev.insitu.rules.Rule;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /** The alerts of one lane in one shard that are on their way to the log. */
@@ -61,6 +63,13 @@ final class ProposedAlerts {
         owed.sinceMs = Time.MAX_TIME;
       }
     }
+  }
+
+  private List<SiteId> neededBy(Proposal proposal) {
+    Rule rule = proposal.member().rule();
+    return rule.waitsForAllSites() || rule.settles()
+        ? state.context().covered()
+        : proposal.key().state.parties().stream().map(party -> party.site).toList();
   }
 
   private boolean isLogged(String rule, String key, long endMs) {
@@ -126,7 +135,10 @@ final class ProposedAlerts {
       Command.Alert alert = done.raised().alert();
       if (isLogged(alert.rule(), alert.key(), alert.endMs())) {
         long latencyMs = state.context().nowMs() - done.raised().savedAfterMs();
-        environment.output().accept(new ShardOutput.Alerted(alert.rule(), alert.key(), latencyMs));
+        List<SiteId> needed = latencyMs > Timeouts.ALERT_DEADLINE_MS ? neededBy(done) : List.of();
+        environment
+            .output()
+            .accept(new ShardOutput.Alerted(alert.rule(), alert.key(), latencyMs, needed));
         stopClocks(done.key());
         state.open().wake(done.key());
       } else if (state.context().nowMs() - alert.raisedAtMs() < Timeouts.ALERT_DEADLINE_MS

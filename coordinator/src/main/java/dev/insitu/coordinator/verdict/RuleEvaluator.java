@@ -180,7 +180,6 @@ final class RuleEvaluator {
     } else {
       act(owed, input, decision, context);
     }
-    workByRule.merge(member.rule().name(), work.spent(), Long::sum);
     return extra.spent() + work.spent();
   }
 

@@ -3,6 +3,7 @@ package dev.insitu.coordinator.work;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.message.Request;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** What a shard has for the thread that talks to other nodes. */
@@ -49,8 +50,13 @@ public sealed interface ShardOutput {
   /** A site has been asked again and again since this instant, and a verdict still waits for it. */
   record Unanswered(SiteId site, long sinceMs) implements ShardOutput {}
 
-  /** An alert has reached the log, at most so long after the last of its events was saved. */
-  record Alerted(String rule, String key, long latencyMs) implements ShardOutput {}
+  /**
+   * An alert has reached the log, at most so long after the last of its events was saved.
+   *
+   * @param needed if it is late, the sites whose absence or slowness can explain that
+   */
+  record Alerted(String rule, String key, long latencyMs, List<SiteId> needed)
+      implements ShardOutput {}
 
   /** The shard's part of the checkpoint with this number. */
   record Checkpointed(long number, Command.Checkpoint part) implements ShardOutput {}

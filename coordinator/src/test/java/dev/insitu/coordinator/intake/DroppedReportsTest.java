@@ -11,7 +11,7 @@ import dev.insitu.coordinator.recovery.RecoveryScheduler;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.supervisor.FilterPlanner;
 import dev.insitu.coordinator.supervisor.GapTracker;
-import dev.insitu.coordinator.supervisor.OverloadDetector;
+import dev.insitu.coordinator.supervisor.Governor;
 import dev.insitu.coordinator.work.MemoryBudget;
 import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.coordinator.work.Workers;
@@ -89,7 +89,7 @@ class DroppedReportsTest implements Workers {
           recovery,
           new GapTracker(TOPOLOGY, log, proposer, streams),
           new FilterPlanner(SITES, log, proposer),
-          new OverloadDetector(() -> 1 << 30, TOPOLOGY, SITES));
+          new Governor(TOPOLOGY, SITES, () -> 1 << 30, proposer, dispatcher));
 
   @Test
   void everyEventIsLoggedWhileTheLogKeepsUp() {

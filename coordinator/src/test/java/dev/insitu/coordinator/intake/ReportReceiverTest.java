@@ -12,7 +12,7 @@ import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.supervisor.FilterPlanner;
 import dev.insitu.coordinator.supervisor.GapTracker;
-import dev.insitu.coordinator.supervisor.OverloadDetector;
+import dev.insitu.coordinator.supervisor.Governor;
 import dev.insitu.coordinator.work.MemoryBudget;
 import dev.insitu.coordinator.work.ShardBatch;
 import dev.insitu.coordinator.work.ShardEnvironment;
@@ -88,7 +88,7 @@ class ReportReceiverTest implements Workers {
           recovery,
           gaps,
           new FilterPlanner(SITES, log, proposer),
-          new OverloadDetector(() -> 1 << 30, TOPOLOGY, SITES));
+          new Governor(TOPOLOGY, SITES, () -> 1 << 30, proposer, dispatcher));
 
   /** The age of the oldest unsettled event, as the site's scans tell it. */
   private int unsettledMinutes;

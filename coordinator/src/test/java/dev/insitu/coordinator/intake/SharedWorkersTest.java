@@ -10,8 +10,7 @@ import dev.insitu.coordinator.publish.AlertProposer;
 import dev.insitu.coordinator.shard.Shard;
 import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.state.SiteIds;
-import dev.insitu.coordinator.supervisor.OverloadDetector;
-import dev.insitu.coordinator.supervisor.RulePauser;
+import dev.insitu.coordinator.supervisor.Governor;
 import dev.insitu.coordinator.work.MemoryBudget;
 import dev.insitu.coordinator.work.OwedWork;
 import dev.insitu.coordinator.work.ShardBatch;
@@ -35,7 +34,6 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -194,7 +192,7 @@ class SharedWorkersTest implements Workers {
     apply(new Command.ActivateRule("fresh", 1, nowMs()));
     dispatcher.followCatalog();
     streams.setHeard(streams.of(S1), !cutOff, cutOff ? nowMs() : 0);
-    RulePauser pauser = new RulePauser(proposer);
+    Governor governor = new Governor(TOPOLOGY, SITES, () -> 1 << 30, proposer, dispatcher);
     List<Request> pauses = new ArrayList<>();
 
     for (int round = 0; round < 4; round++) {
@@ -202,12 +200,8 @@ class SharedWorkersTest implements Workers {
       closeBeat();
       dispatcher.shard(0).tick();
       run(false);
-      pauser.endRound(
-          new OverloadDetector.Overload(true, 0, Set.of()),
-          false,
-          dispatcher,
-          (site, pause) -> pauses.add(pause),
-          nowMs());
+      governor.onDelay(400);
+      governor.endRound(false, (site, message) -> {}, (site, pause) -> pauses.add(pause), nowMs());
     }
 
     assertThat(pauses.isEmpty()).isEqualTo(cutOff);
@@ -230,13 +224,9 @@ class SharedWorkersTest implements Workers {
     assertThat(left.queuedMs()).isGreaterThan(1_000);
     List<Request> pauses = new ArrayList<>();
 
-    new RulePauser(proposer)
-        .endRound(
-            new OverloadDetector.Overload(true, 0, Set.of()),
-            false,
-            dispatcher,
-            (site, pause) -> pauses.add(pause),
-            nowMs());
+    Governor governor = new Governor(TOPOLOGY, SITES, () -> 1 << 30, proposer, dispatcher);
+    governor.onDelay(400);
+    governor.endRound(false, (site, message) -> {}, (site, pause) -> pauses.add(pause), nowMs());
 
     assertThat(pauses).hasSize(waiting == KEYS ? 1 : 0);
   }

@@ -37,6 +37,9 @@ public final class CoordinatorMachine extends Machine implements Workers {
   /** How many times slower than usual its background work is. */
   public int backgroundSlowdown = 1;
 
+  /** How many times slower than its {@link Hardware} all its threads work now. */
+  public double slowdown = 1;
+
   /** While this is set, nothing that it proposes reaches the log. */
   public boolean losesEntries;
 

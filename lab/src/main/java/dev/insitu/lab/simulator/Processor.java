@@ -85,8 +85,12 @@ final class Processor {
    * @param isReplayed whether a real node would have had it from a snapshot, at no cost
    */
   void apply(int entryBytes, boolean isReplayed, Runnable apply, Runnable tell) {
-    double micros = LOG_ENTRY + slowdown * (LOG_BYTE * entryBytes + storeMicrosOf(apply));
+    double micros = LOG_ENTRY + slowdown() * (LOG_BYTE * entryBytes + storeMicrosOf(apply));
     log.submit(isReplayed ? 0 : micros, tell);
+  }
+
+  private double slowdown() {
+    return machine instanceof CoordinatorMachine it ? slowdown * it.slowdown : slowdown;
   }
 
   private double storeMicrosOf(Runnable task) {
@@ -114,7 +118,7 @@ final class Processor {
             for (byte shard : contents.shards()) {
               statements += Shards.contains(owned, shard) ? 1 : 0;
             }
-            workers.occupy(slowdown * SHARD_STATEMENT * statements);
+            workers.occupy(slowdown() * SHARD_STATEMENT * statements);
           }
           receive.run();
         });
@@ -142,14 +146,14 @@ final class Processor {
             + contents.items() * CODE_ITEM
             + Math.max(0, contents.records() - contents.items()) * CODE_OTHER_RECORD;
     if (machine instanceof CoordinatorMachine) {
-      workers.occupy(slowdown * micros);
+      workers.occupy(slowdown() * micros);
     }
-    return amongCoordinators ? slowdown * micros : micros;
+    return amongCoordinators ? slowdown() * micros : micros;
   }
 
   private void submit(SimulatedThreads threads, double micros, Runnable task) {
     if (!measured) {
-      threads.submitTimed(slowdown * micros, () -> slowdown * storeMicrosOf(task));
+      threads.submitTimed(slowdown() * micros, () -> slowdown() * storeMicrosOf(task));
       return;
     }
     threads.submitTimed(
@@ -157,7 +161,7 @@ final class Processor {
         () -> {
           long startNanos = THREADS.getCurrentThreadCpuTime();
           double inStore = storeMicrosOf(task);
-          return slowdown * (inStore + (THREADS.getCurrentThreadCpuTime() - startNanos) / 1000.0);
+          return slowdown() * (inStore + (THREADS.getCurrentThreadCpuTime() - startNanos) / 1000.0);
         });
   }
 }

@@ -31,11 +31,6 @@ public final class AdmissionControl {
   /** What a site may still push each second while its own memory is nearly full. */
   private static final int TRICKLE = 25;
 
-  /**
-   * Coordinators cut a site to fewer pushes than this only once they have been behind for seconds.
-   */
-  private static final int FEWEST_AFTER_A_BURST = 500;
-
   /** A batch is saved whole, so one with more load than this could not be on time even alone. */
   private static final Load LARGEST = new Load((long) (0.6 * UNITS_PER_SECOND), 40_000);
 
@@ -61,7 +56,6 @@ public final class AdmissionControl {
   private boolean hasRoomForRules = true;
   private boolean memoryIsFull;
   private boolean strained;
-  private boolean isCutForDelay;
   private long lastSource;
 
   /** When another source than the last was last charged. */
@@ -150,7 +144,6 @@ public final class AdmissionControl {
       pushes.confirm();
     } else {
       pushes.slowDown(pressure.leastRate());
-      isCutForDelay = !pressure.isForMemory();
     }
     if (pressure.isForMemory()) {
       heavy.onShortage();
@@ -160,14 +153,6 @@ public final class AdmissionControl {
   /** Whether the site has lately had to lower its limit on pushes. */
   public boolean isHeldBack() {
     return pushes.isSlowedDown();
-  }
-
-  /**
-   * Whether first claims count toward the pushes. Every cold start brings a burst of them, which
-   * passes. But where most keys are new, nothing else can end the coordinators' overload.
-   */
-  public boolean countsClaims() {
-    return isCutForDelay && pushes.isSlowedDown() && pushes.rate() < FEWEST_AFTER_A_BURST;
   }
 
   /**
@@ -251,7 +236,6 @@ public final class AdmissionControl {
   public void onMemoryPressure() {
     filter.slowDown(LEAST_FILTER_RATE / 100);
     pushes.slowDown(TRICKLE);
-    isCutForDelay = false;
   }
 
   /**

@@ -47,9 +47,6 @@ public final class LoadEstimator {
   /** A longer event counts as several pushes. */
   private static final double BYTES_PER_PUSH = 32;
 
-  /** What these cost a coordinator together. */
-  private static final double CLAIMS_PER_PUSH = 8;
-
   /** Each lane hashes, logs and keeps its key, so the characters beyond these are charged for. */
   private static final int SHORT_KEY_CHARS = 64;
 
@@ -60,8 +57,7 @@ public final class LoadEstimator {
 
   private final SplittableRandom random = new SplittableRandom(0);
 
-  public LoadEstimate estimate(
-      SiteState state, Batch batch, int encodedBytes, boolean countsClaims) {
+  public LoadEstimate estimate(SiteState state, Batch batch, int encodedBytes) {
     List<Event> events = batch.events();
     List<LaneCache> lanes =
         state.lanes().stream()
@@ -77,7 +73,6 @@ public final class LoadEstimator {
     long units = 0;
     int sampled = 0;
     int pushed = 0;
-    int claimed = 0;
     for (; sampled < wanted && units < WorkBudget.UNITS_PER_MILLISECOND; sampled++) {
       Event event = preview.apply(events.get(random.nextInt(events.size())));
       units += EVENT_UNITS + WorkSlice.widthUnits(event);
@@ -90,7 +85,6 @@ public final class LoadEstimator {
                 + keyUnits(cache.lane(), row)
                 + archiveUnits(cache.lane(), row);
         firstRule += cache.rules().size();
-        claimed += countsClaims && isLikelyClaimed(cache, row, state.closedMs()) ? 1 : 0;
         isPushed =
             isPushed
                 || (isLikelyPushed(cache, row, state.closedMs())
@@ -102,9 +96,7 @@ public final class LoadEstimator {
     double pushesEach =
         Math.max(1, encodedBytes / BYTES_PER_PUSH / Math.max(EVENTS_PER_SAMPLE, events.size()));
     return new LoadEstimate(
-        new Load(
-            Math.round(scale * units),
-            Math.round(scale * (pushed * pushesEach + claimed / CLAIMS_PER_PUSH))),
+        new Load(Math.round(scale * units), Math.round(scale * pushed * pushesEach)),
         partsOf(lanes, unitsByRule, scale));
   }
 
@@ -175,19 +167,6 @@ public final class LoadEstimator {
     int before =
         pushesByKey.merge(new LaneKey(cache.lane().id(), key), events, Integer::sum) - events;
     return before < cache.floods().room(key);
-  }
-
-  /** Whether the key is new here, and a rule that does not give way has no allowance for it. */
-  private static boolean isLikelyClaimed(LaneCache cache, Event event, long nowMs) {
-    return cache.lane().hasKey(event)
-        && cache.find(cache.lane().keyOf(event)) == null
-        && cache.rules().stream()
-            .anyMatch(
-                state ->
-                    state.keepsUp()
-                        && !state.rule.mayLag(nowMs)
-                        && state.allowance().at(event.time()) == WeightLevel.NONE
-                        && state.rule.isRelevant(event));
   }
 
   private static boolean isLikelyPushed(LaneCache cache, Event event, long nowMs) {

@@ -13,6 +13,7 @@ import dev.insitu.site.log.Note;
 import dev.insitu.site.log.SiteState;
 import dev.insitu.site.pull.Responder;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -59,14 +60,24 @@ public final class CatchUpReport implements Rescanner.Report {
             .map(backlog -> backlog.rescan)
             .toList();
     Rescanner.advance(state, cache, rescans, this, slice);
-    for (RuleFilter rule : started) {
+    List<RuleFilter> oldestFirst = new ArrayList<>(started);
+    oldestFirst.sort(Comparator.comparingLong(rule -> rule.state().watermark().beat()));
+    List<Statement.Allowance> told = new ArrayList<>();
+    for (RuleFilter rule : oldestFirst) {
       Statement.Allowance said = rule.endCatchUpReport();
-      // Even a report with no news is needed, since the next one follows it.
-      if (notes.isEmpty() || !said.watermark().equals(rule.state().watermark())) {
-        notes.add(new Note.Said(said));
+      boolean isNews = !said.watermark().equals(rule.state().watermark());
+      if ((isNews && rule.mayTell(said.watermark())) || isNeeded(rule, oldestFirst, told)) {
+        told.add(said);
       }
     }
+    told.forEach(said -> notes.add(new Note.Said(said)));
     return notes;
+  }
+
+  /** A report ends with a watermark. Even one with no news is needed, as the next follows it. */
+  private static boolean isNeeded(
+      RuleFilter rule, List<RuleFilter> all, List<Statement.Allowance> told) {
+    return told.isEmpty() && rule.equals(all.get(all.size() - 1));
   }
 
   public long spentUnits() {

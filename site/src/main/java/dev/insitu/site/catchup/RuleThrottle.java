@@ -4,6 +4,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.site.admission.AdmissionControl;
 import java.util.List;
+import java.util.function.IntSupplier;
 
 /**
  * Bounds what the leader says for the rules that {@link LaneRule#mayLag}, counted in statements, so
@@ -21,6 +22,12 @@ public final class RuleThrottle {
   private static final double BURST_SECONDS = 2;
   private static final double GROWTH_PER_SECOND = 1.3;
 
+  /** From half the pace at which a rule was last paused to a little over it, it grows less. */
+  private static final double CAUTIOUS_GROWTH_PER_SECOND = 1.1;
+
+  /** A pause that is repeated halves the pace so many times, as later ones say nothing of it. */
+  private static final int MOST_HALVINGS = 2;
+
   /** The paces never fall under this share of the highest together. */
   private static final double LEAST_SHARE = 1.0 / 100;
 
@@ -35,6 +42,12 @@ public final class RuleThrottle {
    * most.
    */
   private static final double GATHER_SECONDS = 0.25;
+
+  /**
+   * All sites together tell of so many lagging rules' progress a second, however many rules lag.
+   * That a rule has fallen behind or caught up is always told at once.
+   */
+  private static final double WATERMARKS_PER_SECOND = 4_000;
 
   /** One rule's part. */
   public static final class Account {
@@ -55,30 +68,36 @@ public final class RuleThrottle {
 
     private long cutMs = Time.MIN_TIME;
 
+    // The pace that it had when its last pause began, and how often that has been halved.
+    private double pausedPace;
+    private int halvings;
+
     private long pausedUntilMs = Time.MIN_TIME;
 
     /** When it last had more to say than its share. */
     private long spentOutMs = Time.MIN_TIME;
-
-    /** Whether it keeps the first pace, however often it is paused. */
-    public boolean established;
   }
 
   private final AdmissionControl admission;
+  private final IntSupplier sites;
+  private double watermarks;
   private List<Account> live = List.of();
   private double level;
   private int laggingRules;
   private long nowMs;
   private long pausedMs = Time.MIN_TIME;
 
-  public RuleThrottle(AdmissionControl admission) {
+  public RuleThrottle(AdmissionControl admission, IntSupplier sites) {
     this.admission = admission;
+    this.sites = sites;
   }
 
   /** Lets time pass for the accounts of all rules that keep up, and of all that lag. */
   public void poll(List<Account> keepingUp, List<Account> lagging, long timeMs) {
     double seconds = Math.max(0, Math.min(timeMs - nowMs, 1_000)) / 1000.0;
     nowMs = timeMs;
+    double ownWatermarks = Math.max(1, WATERMARKS_PER_SECOND / sites.getAsInt());
+    watermarks = Math.min(watermarks + ownWatermarks * seconds, ownWatermarks);
     live = keepingUp;
     laggingRules = lagging.size();
     double most = admission.mostRulePace();
@@ -96,12 +115,16 @@ public final class RuleThrottle {
       if (isLimited(account)) {
         account.pace = account.pace == 0 ? first / rivals : account.pace;
         if (nowMs - account.cutMs > PAUSE_MS) {
-          account.pace *= StrictMath.pow(GROWTH_PER_SECOND, seconds);
+          boolean isNear =
+              account.pace >= account.pausedPace / 2 && account.pace < 1.2 * account.pausedPace;
+          account.pace *=
+              StrictMath.pow(isNear ? CAUTIOUS_GROWTH_PER_SECOND : GROWTH_PER_SECOND, seconds);
         }
         account.pace = Math.max(LEAST_SHARE * most / rivals, Math.min(account.pace, most));
         wanted += account.pace;
       } else if (nowMs - Math.max(account.spentOutMs, account.cutMs) > REMEMBERED_MS) {
         account.pace = 0;
+        account.pausedPace = 0;
       }
     }
     for (Account account : lagging) {
@@ -111,7 +134,6 @@ public final class RuleThrottle {
         own = Math.min(own, Math.max(most / rivals, own * most / wanted));
         account.pace = own;
       }
-      own = account.established ? Math.max(own, admission.firstRulePace()) : own;
       account.tokens = Math.min(account.tokens + own * seconds, 2 * GATHER_SECONDS * own);
       account.gathered |= account.tokens >= GATHER_SECONDS * own;
     }
@@ -120,6 +142,13 @@ public final class RuleThrottle {
   /** Whether its pace has lately held it back. */
   private boolean isLimited(Account account) {
     return nowMs - account.spentOutMs < PAUSE_MS;
+  }
+
+  /** Whether the site may tell how far one more lagging rule has come. If so, that is counted. */
+  public boolean takeWatermark() {
+    boolean hasRoom = watermarks >= 1;
+    watermarks -= hasRoom ? 1 : 0;
+    return hasRoom;
   }
 
   /** Pays for statements of a rule that keeps up. */
@@ -166,13 +195,19 @@ public final class RuleThrottle {
 
   /** Several coordinators may say so in the same round, which halves the pace only once. */
   public void pause(Account account) {
+    int rules = Math.max(1, laggingRules);
+    if (!isPaused(account)) {
+      account.pausedPace = account.pace;
+      // One that had no pace yet may be far from what can be borne.
+      account.halvings = account.pace == 0 ? -MOST_HALVINGS : 0;
+    }
     pausedMs = nowMs;
     account.pausedUntilMs = nowMs + PAUSE_MS;
     if (nowMs - account.cutMs > PAUSE_MS / 2) {
       account.cutMs = nowMs;
-      int rules = Math.max(1, laggingRules);
       double pace = account.pace == 0 ? admission.firstRulePace() / rules : account.pace;
-      account.pace = Math.max(LEAST_SHARE * admission.mostRulePace() / rules, pace / 2);
+      pace /= account.halvings++ < MOST_HALVINGS ? 2 : 1;
+      account.pace = Math.max(LEAST_SHARE * admission.mostRulePace() / rules, pace);
     }
   }
 }

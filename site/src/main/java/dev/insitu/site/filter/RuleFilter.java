@@ -126,8 +126,6 @@ public final class RuleFilter {
     this.changedBeat = site.closedBeat();
     this.enforced = state.isOpen();
     this.doubtsCeilings = enforced && mayHaveFalseCeilings();
-    // An old rule is opened anew when its filter changes, and after a loss.
-    account.established = !state.rule.mayLag(Math.min(state.openedMs(), site.closedMs()));
     if (state.watermark().lags()) {
       backlog =
           new RuleBacklog(
@@ -301,8 +299,16 @@ public final class RuleFilter {
         state.isOpen()
             && now.level().equals(state.allowance())
             && now.keptFromMs() == state.keptFromMs()
-            && now.watermark().beat() == state.watermark().beat();
+            && (now.watermark().beat() == state.watermark().beat() || !mayTell(now.watermark()));
     return known ? Optional.empty() : Optional.of(now);
+  }
+
+  /** An older watermark stays true, so a backlog's progress is told only if there is room. */
+  public boolean mayTell(RuleWatermark later) {
+    return !later.lags()
+        || !state.watermark().lags()
+        || later.beat() < state.watermark().beat()
+        || throttle.takeWatermark();
   }
 
   private Statement.Allowance announcement(RuleWatermark watermark) {

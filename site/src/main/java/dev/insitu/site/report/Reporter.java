@@ -93,7 +93,7 @@ public final class Reporter {
   public Reporter(SiteState state, AdmissionControl admission, Feeds feeds) {
     this.feeds = feeds;
     this.admission = admission;
-    this.throttle = new RuleThrottle(admission);
+    this.throttle = new RuleThrottle(admission, () -> state.topology().sites().size());
     this.state = state;
     this.paced = new PacedAnswers(state);
     this.pulls = new LineScheduler(state);

@@ -18,7 +18,7 @@ class RuleThrottleTest {
               List.of(new Topology.Group("s0", List.of("a", "b", "c"))),
               List.of(new Topology.Group("team", List.of("coordinator"))),
               Topology.DEFAULT_BEAT_MS));
-  private final RuleThrottle throttle = new RuleThrottle(admission);
+  private final RuleThrottle throttle = new RuleThrottle(admission, () -> 1_000);
   private final RuleThrottle.Account account = new RuleThrottle.Account();
   private final List<RuleThrottle.Account> lagging = new ArrayList<>(List.of(account));
   private long nowMs;
@@ -33,6 +33,19 @@ class RuleThrottleTest {
 
     pass(20_000);
     assertThat(throttle.mayStart(account)).isTrue();
+  }
+
+  @Test
+  void aThousandSitesTellOfFewWatermarksHoweverManyRulesLag() {
+    int told = 0;
+    for (int beat = 0; beat < 200; beat++) {
+      pass(500);
+      for (int rule = 0; rule < 200; rule++) {
+        told += throttle.takeWatermark() ? 1 : 0;
+      }
+    }
+
+    assertThat(told).isBetween(300, 400);
   }
 
   @Test
