@@ -205,7 +205,8 @@ public final class RuleThrottle {
     account.pausedUntilMs = nowMs + PAUSE_MS;
     if (nowMs - account.cutMs > PAUSE_MS / 2) {
       account.cutMs = nowMs;
-      double pace = account.pace == 0 ? admission.firstRulePace() / rules : account.pace;
+      double first = Math.min(admission.mostRulePace(), admission.firstRulePace());
+      double pace = account.pace == 0 ? first / rules : account.pace;
       pace /= account.halvings++ < MOST_HALVINGS ? 2 : 1;
       account.pace = Math.max(LEAST_SHARE * admission.mostRulePace() / rules, pace);
     }
