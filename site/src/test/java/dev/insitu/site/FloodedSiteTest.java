@@ -101,7 +101,7 @@ class FloodedSiteTest {
   }
 
   @Test
-  void newKeysCountAsLoadOnlyWhileTheCoordinatorsStayBehind() {
+  void newKeysThatAreOnlyClaimedNeverGetTheirSourceRefused() {
     String rule =
         "CREATE RULE two ON calls PARTITION BY caller WITHIN 1 MINUTE HAVING COUNT(DISTINCT site) >= 2;";
     harness.offer(LaneSpec.of(1, Plan.ADAPTIVE, List.of(Script.parseRule(rule, SCRIPT.streams()))));
@@ -114,9 +114,6 @@ class FloodedSiteTest {
 
     passBeats(2);
     harness.tell(new Message.Backpressure(250));
-    assertThat(harness.site.estimate(batch, 800).load().pushes()).isEqualTo(100);
-
-    passBeats(20);
     assertThat(harness.site.estimate(batch, 800).load().pushes()).isZero();
   }
 

@@ -96,7 +96,9 @@ public final class CatchUpReport implements Rescanner.Report {
       KeyFilter filter = open(pull.key());
       if (filter != null) {
         pulls.remove();
-        new Responder(cache, enforced, filter, state.closedMs()).pull(rule, pull);
+        if (new Responder(cache, enforced, filter, state.closedMs()).pull(rule, pull)) {
+          rule.noteStray();
+        }
         close(filter);
         List<RuleState> charged = List.of(rule.state());
         filter.events().from(Time.MAX_TIME).forEach(saved -> slice.charge(saved.event(), charged));

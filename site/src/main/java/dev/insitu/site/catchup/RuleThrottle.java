@@ -28,6 +28,8 @@ public final class RuleThrottle {
   /** A pause that is repeated halves the pace so many times, as later ones say nothing of it. */
   private static final int MOST_HALVINGS = 2;
 
+  private static final double RECENT_SECONDS = 3;
+
   /** The paces never fall under this share of the highest together. */
   private static final double LEAST_SHARE = 1.0 / 100;
 
@@ -53,6 +55,9 @@ public final class RuleThrottle {
   public static final class Account {
     /** What it has in the leaky bucket. */
     private double level;
+
+    /** What it has lately said while it kept up. That fades in {@link #RECENT_SECONDS}. */
+    private double said;
 
     /** What it may still say while it lags. */
     private double tokens;
@@ -104,6 +109,7 @@ public final class RuleThrottle {
     double before = live.stream().mapToDouble(account -> account.level).sum();
     level = Math.max(0, before - LIVE_SHARE * most * seconds);
     live.forEach(account -> account.level *= level == 0 ? 0 : level / before);
+    live.forEach(account -> account.said *= 1 - seconds / RECENT_SECONDS);
     // Most rules of a large rulebook have next to nothing to say, and leave their shares to the
     // rest.
     double rivals = Math.max(1, lagging.stream().filter(this::isLimited).count());
@@ -152,9 +158,10 @@ public final class RuleThrottle {
   }
 
   /** Pays for statements of a rule that keeps up. */
-  public void chargeLive(Account account, double statements) {
-    account.level += statements;
-    level += statements;
+  public void chargeLive(Account account, double statements, boolean mayLag) {
+    account.said += statements;
+    account.level += mayLag ? statements : 0;
+    level += mayLag ? statements : 0;
   }
 
   public void chargeLagging(Account account, double statements) {
@@ -191,6 +198,13 @@ public final class RuleThrottle {
   /** Whether some coordinator has had more work than it could do, a moment ago. */
   public boolean hasPausedLately() {
     return nowMs - pausedMs < 4 * PAUSE_MS;
+  }
+
+  /** Pauses a rule that has kept up. What it has lately said was too much, so its pace is less. */
+  public void pauseLive(Account account) {
+    account.pace = Math.min(admission.mostRulePace(), account.said / RECENT_SECONDS);
+    account.said = 0;
+    pause(account);
   }
 
   /** Several coordinators may say so in the same round, which halves the pace only once. */

@@ -261,6 +261,8 @@ public final class LaneFilter {
     CatchUpReport report = new CatchUpReport(state, cache, enforced);
     List<Note> notes = report.write(ready);
     admission.noteCatchUp(report.spentUnits());
+    LaneRequests pulls = new LaneRequests(state, cache, rules, enforced, this::filterOf, exhibits);
+    ready.forEach(rule -> pulls.recordStrays(rule, rule.takeStrays(), false));
     return notes;
   }
 

@@ -100,15 +100,14 @@ final class LaneRequests {
     }
     exhibits.serve(this::enforcedRule, filters, state.limits().slice(WorkSlice.UNITS));
     for (Map.Entry<RuleFilter, Integer> stray : strays.entrySet()) {
-      RuleFilter rule = stray.getKey();
-      if (stray.getValue() > 0 && rule.strategy().mode() == FilterStrategy.Mode.SILENT) {
-        rule.strategy()
-            .recordStrays(
-                stray.getValue(),
-                onlyStrays,
-                () -> estimateUnclaimed(rule.rule()),
-                state.closedMs());
-      }
+      recordStrays(stray.getKey(), stray.getValue(), onlyStrays);
+    }
+  }
+
+  void recordStrays(RuleFilter rule, int pulls, boolean alone) {
+    if (pulls > 0 && rule.strategy().mode() == FilterStrategy.Mode.SILENT) {
+      rule.strategy()
+          .recordStrays(pulls, alone, () -> estimateUnclaimed(rule.rule()), state.closedMs());
     }
   }
 

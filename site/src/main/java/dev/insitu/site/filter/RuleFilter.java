@@ -95,6 +95,7 @@ public final class RuleFilter {
   private int pushes;
   private double claims;
   private int replies;
+  private int strays;
   private double heavyExcess;
 
   /** The keys with a first heavy event, beyond {@link #SWEEPING} of the events. */
@@ -259,15 +260,27 @@ public final class RuleFilter {
       if (backlog != null && !mayHaveFalseCeilings()) {
         backlog.inherited = InheritedClaims.find(this, others, cache, site.reportedSeq());
       }
-    } else if (!enforced || withdrawal != null || lags()) {
+    } else if (!enforced || withdrawal != null) {
       return;
+    } else if (lags()) {
+      // Each pull of its backlog goes to all sites with an allowance, which may be why it lags.
+      if (!isPaused() && !rule().isPreparing() && backlog().inherited == null) {
+        withdrawIfUnwanted(cache);
+      }
     } else if (doubtsCeilings) {
       long fromMs = rule().fromMs() - rule().withinMs();
       withdrawal = new Rescan(this, fromMs, firstSeqFrom(fromMs, cache), site.closedSeq());
     } else if (wantsAllowance() && allowance.last() < share) {
       long fromMs = Time.floor(nowMs - (isSliver ? USUALLY_LATE_MS : 0));
       allowance = allowance.raise(fromMs, Time.MAX_TIME, share);
-    } else if (!wantsAllowance() && allowance.last() > WeightLevel.NONE) {
+    } else {
+      withdrawIfUnwanted(cache);
+    }
+  }
+
+  private void withdrawIfUnwanted(LaneCache cache) {
+    long nowMs = site.closedMs();
+    if (!wantsAllowance() && allowance.last() > WeightLevel.NONE) {
       long fromMs = Time.floor(nowMs - rule().withinMs() - Time.GRAIN_MS);
       allowance =
           allowance
@@ -343,8 +356,10 @@ public final class RuleFilter {
   }
 
   void pause(boolean onlyIfLagging) {
-    if (backlog != null || !onlyIfLagging) {
+    if (backlog != null) {
       throttle.pause(account);
+    } else if (!onlyIfLagging) {
+      throttle.pauseLive(account);
       fallBehind();
     }
   }
@@ -377,8 +392,8 @@ public final class RuleFilter {
   private void charge(double statements) {
     if (lags()) {
       throttle.chargeLagging(account, statements);
-    } else if (rule().mayLag(site.closedMs())) {
-      throttle.chargeLive(account, statements);
+    } else {
+      throttle.chargeLive(account, statements, rule().mayLag(site.closedMs()));
     }
   }
 
@@ -450,6 +465,17 @@ public final class RuleFilter {
         && !pushesAll()
         && !rule().isTight()
         && !rule().countsSites();
+  }
+
+  /** Counts a pull of its backlog that came only because of the allowance. */
+  public void noteStray() {
+    strays++;
+  }
+
+  int takeStrays() {
+    int taken = strays;
+    strays = 0;
+    return taken;
   }
 
   void chargeRequest() {
