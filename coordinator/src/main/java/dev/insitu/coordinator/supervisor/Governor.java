@@ -157,17 +157,19 @@ public final class Governor {
             isLoading || shards.sitesChangedMs() > nowMs - Timeouts.CATCH_UP_MS,
             found.memoryShare() > MOST_MEMORY,
             found.lateSites());
+    // A hold only stops what is yet to come, so it would not shorten a queue that nothing feeds.
     boolean mayHoldAny =
         strain.isOverloaded()
+            && costs.hasTraffic()
             && delay.isHarmful()
             && (!found.isFlooded() || delay.lastedMs() > IN_A_FLOOD_MS);
     List<RuleHolds.Candidate> rules = candidates(lanes, byRule, strain.isOverloaded(), mayHoldAny);
+    holds.endRound(rules, delay, nowMs);
     for (RuleHolds.Candidate rule : rules) {
       if (proposer.isFull(rule.name()) && mayHoldAny) {
         holds.hold(rule, nowMs);
       }
     }
-    holds.endRound(rules, delay, nowMs);
 
     BacklogBrake brake = new BacklogBrake(strain, stats);
     double half = byRule.values().stream().mapToDouble(Double::doubleValue).sum() / 2;

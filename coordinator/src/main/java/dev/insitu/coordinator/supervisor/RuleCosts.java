@@ -27,6 +27,8 @@ final class RuleCosts {
   private final Long2LongOpenHashMap byMember = new Long2LongOpenHashMap();
   private Map<String, Long> workBefore = Map.of();
   private Map<String, Double> costs = Map.of();
+  private long traffic;
+  private double mostTraffic;
 
   void charge(Statement statement) {
     int rule =
@@ -38,6 +40,11 @@ final class RuleCosts {
 
   void charge(Request.Pull pull) {
     byMember.addTo(idOf(pull.lane(), pull.rule()), UNITS_PER_PULL);
+  }
+
+  /** Whether the last round's statements and pulls were more than the trickle after a burst. */
+  boolean hasTraffic() {
+    return traffic > mostTraffic / 10;
   }
 
   /** Returns the costs by the names of the rules. Each earlier round counts half as much. */
@@ -57,6 +64,8 @@ final class RuleCosts {
             own
                 + Math.max(0, work.getOrDefault(name, 0L) - workBefore.getOrDefault(name, 0L))
                 + costs.getOrDefault(name, 0.0) / 2);
+    traffic = byMember.values().longStream().sum();
+    mostTraffic = Math.max(traffic, 0.9 * mostTraffic);
     byMember.clear();
     workBefore = work;
     costs = recent;

@@ -50,6 +50,7 @@ final class RuleHolds {
   /** The most work of a recent round, which shows what the coordinator can do. */
   private double capacity;
 
+  private int ruleCount;
   private long heldMs = Time.MIN_TIME;
   private long releaseAtMs;
   private long restMs = STEP_MS;
@@ -63,6 +64,7 @@ final class RuleHolds {
   void endRound(List<Candidate> rules, Delay delay, long nowMs) {
     Map<String, Candidate> byName = new HashMap<>();
     rules.forEach(rule -> byName.put(rule.name(), rule));
+    ruleCount = rules.size();
     held.keySet().retainAll(byName.keySet());
     onTrialUntilMs.keySet().retainAll(byName.keySet());
     rules.stream()
@@ -83,8 +85,11 @@ final class RuleHolds {
     releaseAtMs = nowMs + restMs;
   }
 
-  /** Holds a rule that is known to be the cause, whatever it costs. */
+  /** A hold is for the sake of other rules, so the last one that runs is held only if it is new. */
   void hold(Candidate rule, long nowMs) {
+    if (held.size() + 1 >= ruleCount && !rule.isNew()) {
+      return;
+    }
     if (onTrialUntilMs.remove(rule.name()) != null && !rule.lags() && heldMs != nowMs) {
       restMs = Math.min(2 * restMs, LONGEST_REST_MS);
     }

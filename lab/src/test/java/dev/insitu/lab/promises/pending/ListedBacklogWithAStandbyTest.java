@@ -34,18 +34,17 @@ class ListedBacklogWithAStandbyTest extends ListedBacklogTest {
   @Test
   @ExpectedToFail(value = STILL_LAGS, withExceptions = KnownBug.class)
   void aRuleDoesNotLagOnceASmallBacklogIsWorkedOff() {
-    aRuleDoesNotLagOnceItsBacklogIsWorkedOff(800, 0);
+    KnownBug.breaks(() -> aRuleDoesNotLagOnceItsBacklogIsWorkedOff(800, 0));
   }
 
   @Test
-  @ExpectedToFail(value = STILL_LAGS, withExceptions = KnownBug.class)
   void norSoonAfterALargerOne() {
     aRuleDoesNotLagOnceItsBacklogIsWorkedOff(1_400, 3_500);
   }
 
   @Override
   void aRuleDoesNotLagOnceItsBacklogIsWorkedOff(int matches, long noticeMs) {
-    KnownBug.breaks(() -> super.aRuleDoesNotLagOnceItsBacklogIsWorkedOff(matches, noticeMs));
+    super.aRuleDoesNotLagOnceItsBacklogIsWorkedOff(matches, noticeMs);
   }
 
   /** It asserts that a replay is under way. {@link PendingAfterAPromotionTest} has its twin. */
