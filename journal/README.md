@@ -88,7 +88,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Sites that were wrongly unheard](wrongly-unheard.md), and needless round trips in a recovery.
 - [Revisions that wait for a second site](revisions-that-wait.md).
 - [What a successor must remember](pending-through-takeovers.md) of a site that is cut off.
-- [When a coordinator has too much to do](overload.md): readers, needless takeovers and slow sites.
+- [When a coordinator has too much to do](overload.md): readers, needless takeovers and slow sites. Later, [one governor](one-governor.md).
 - [The independent check](independent-check.md), and [a hostile review](review-of-the-cores.md).
 - [The rig](rig.md), which gives real coordinators the load of 400 sites on one machine.
 - [The layout, and tests side by side](tests-side-by-side.md).
@@ -368,6 +368,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [One batch of repeats held up its member for a second](sifting-in-steps.md)
 
 **Late answers**
+- [A site pushed all its events for half an hour after a short storm](pushing-outlasted-a-storm.md)
+- [A rule's status told of the standby, and hid late alerts](standby-logged-its-lag.md)
 - [Held matches came late after a takeover](held-matches-after-a-takeover.md)
 - [Hits first, and a window for the pulls that can wait](hits-first.md)
 - [The snapshot of one large site crawled](lone-snapshot-crawls.md)

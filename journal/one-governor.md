@@ -27,6 +27,7 @@ These are from `OverloadTest`: eight simulated sites, five old rules, and coordi
 - **Holding a rule again whenever its catching up caused a delay.** Each second of a hold halved its pace, so it fell to the floor. The coordinators were about a third busy, and four rules still lagged 55 s after the overload. Now a pause halves the pace twice at most, and a rule that is catching up is only paused, as soon as a queue stands for 60 ms.
 - **Growing the pace by 1.3 a second all the way.** The delay shows two seconds later, and reached 2.3 s in each cycle. Near the pace at which it was last paused, it now grows by 1.1.
 - **Guessing the first pace.** From a sixteenth of the highest, the first cycle still caused a delay of 2.3 to 3.4 s. A held rule now starts from a quarter of what it said while it kept up, and the same run stayed under 0.7 s.
+- **Holding a rule whenever the queue was long.** With one rule, or after a burst that had ended, a hold helped nobody, and put the matches of a returning site behind a paced rescan. Tests of the pending list and of statuses showed it. So the last rule that runs is spared, and so are all while only a trickle of statements comes.
 - **We took the capacity for a constant.** The same coordinators bore about 130 matches a second while the sites had allowances, since each pull went to all eight, and about 900 without. A lagging rule could not withdraw its allowance, so the hold kept the cause in place. Now it can.
 
 ## Measured
@@ -38,4 +39,4 @@ On real processes, one run each:
 | two slow sites of three | a quarter of the third's batches refused | none of 164 |
 
 `RuleHoldsTest` has a queue under 4, 24 and 200 rules at up to ten times its capacity, and `SiteLoadsTest` the floods.
-Three tests changed. `OverloadDetectorTest` had many light sites cut to one push a second, and `SiteLoadsTest` now asserts that they are never cut. `FloodedSiteTest` had first claims count as load. `SharedWorkersTest` only calls the new class.
+Four tests changed. One case of `ListedBacklogWithAStandbyTest` is no longer expected to fail. `OverloadDetectorTest` had many light sites cut to one push a second, and `SiteLoadsTest` now asserts that they are never cut. `FloodedSiteTest` had first claims count as load. `SharedWorkersTest` only calls the new class.
