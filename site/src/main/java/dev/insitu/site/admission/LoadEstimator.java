@@ -197,7 +197,7 @@ public final class LoadEstimator {
     LaneRule rule = state.rule;
     double claimed = WeightLevel.weight(Lane.STANDARD_CLAIM);
     return !rule.mayLag(nowMs)
-        && !state.watermark().lags()
+        && !state.lags()
         && weights.isRelevant(state, event)
         && (history == null || !FloodingKeys.isFree(history.terms, rule, event.time()))
         && (lane.plan() == Plan.CENTRAL

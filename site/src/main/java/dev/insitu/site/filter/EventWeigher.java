@@ -1,7 +1,6 @@
 package dev.insitu.site.filter;
 
 import static dev.insitu.rules.EventBlock.MOST_ROWS;
-import static dev.insitu.rules.EventBlock.first;
 import static dev.insitu.rules.EventBlock.next;
 
 import dev.insitu.protocol.catalog.LaneRule;
@@ -53,6 +52,12 @@ public final class EventWeigher {
   private final long[] passed;
   private final long[] weighed;
   private final double[][] weights;
+  private final double[] heaviest = new double[MOST_ROWS];
+
+  // By subject, what has yet to be counted toward that.
+  private final long[] raisedRows;
+  private final double[] raisedScale;
+
   private SavedBlock block = new SavedBlock("");
 
   /** The subjects that an earlier weigher of the lane had keep their {@link #nameOf names}. */
@@ -98,6 +103,8 @@ public final class EventWeigher {
     passed = new long[conditions.size()];
     weighed = new long[subjects.size()];
     weights = new double[subjects.size()][MOST_ROWS];
+    raisedRows = new long[subjects.size()];
+    raisedScale = new double[subjects.size()];
     for (RuleState state : rules) {
       for (int slot = state.firstSlot; slot < state.endSlot(); slot++) {
         scaleOf[slot] *= subjects.get(subjectOf[slot]).budget() * (1 + 1e-12);
@@ -123,6 +130,8 @@ public final class EventWeigher {
     Arrays.fill(tested, 0);
     Arrays.fill(passed, 0);
     Arrays.fill(weighed, 0);
+    Arrays.fill(raisedRows, 0);
+    Arrays.fill(heaviest, 0);
   }
 
   /** The relevant ones among these rows. A retired rule is tested only on those that it reads. */
@@ -160,18 +169,42 @@ public final class EventWeigher {
     return weights[subjectOf[slot]][row] * scaleOf[slot];
   }
 
-  /** Raises the number of each of these rows to the most that it weighs to the rule. */
-  public void raise(RuleState rule, long rows, double[] heaviest) {
-    for (int slot = rule.firstSlot; slot < rule.endSlot(); slot++) {
-      double[] own = weights[subjectOf[slot]];
-      double scale = scaleOf[slot];
-      for (int row = first(rows); row < MOST_ROWS; row = next(rows, row)) {
-        // Weights are never negative, so their bits are in their order, and need no branch.
-        long bits = Double.doubleToRawLongBits(heaviest[row]);
-        long more = Double.doubleToRawLongBits(Math.abs(own[row] * scale)) - bits;
-        heaviest[row] = Double.longBitsToDouble(bits + (more & ~(more >> 63)));
+  /**
+   * Has each of these rows count toward the {@link #heaviest} with what it weighs to the rule. Of
+   * the filters that share a subject and rows, only the one with the largest scale needs a pass.
+   */
+  public void raise(RuleState rule, long rows) {
+    for (int slot = rule.firstSlot; slot < rule.endSlot() && rows != 0; slot++) {
+      int subject = subjectOf[slot];
+      if (raisedRows[subject] != rows) {
+        raise(subject);
+        raisedRows[subject] = rows;
+        raisedScale[subject] = scaleOf[slot];
+      } else if (raisedScale[subject] < scaleOf[slot]) {
+        raisedScale[subject] = scaleOf[slot];
       }
     }
+  }
+
+  private void raise(int subject) {
+    double[] own = weights[subject];
+    double scale = raisedScale[subject];
+    for (long left = raisedRows[subject]; left != 0; left &= left - 1) {
+      int row = Long.numberOfTrailingZeros(left);
+      // Weights are never negative, so their bits are in their order, and need no branch.
+      long bits = Double.doubleToRawLongBits(heaviest[row]);
+      long more = Double.doubleToRawLongBits(Math.abs(own[row] * scale)) - bits;
+      heaviest[row] = Double.longBitsToDouble(bits + (more & ~(more >> 63)));
+    }
+    raisedRows[subject] = 0;
+  }
+
+  /** By row, the most that it weighs to the rules that it was raised for, until the next block. */
+  public double[] heaviest() {
+    for (int subject = 0; subject < raisedRows.length; subject++) {
+      raise(subject);
+    }
+    return heaviest;
   }
 
   Event event(int row) {
@@ -259,11 +292,6 @@ public final class EventWeigher {
     return tested.length;
   }
 
-  /** The most that all events of this site can weigh under the filter in this slot. */
-  double most(int slot) {
-    return mostOf[slot];
-  }
-
   /**
    * The tests and weights of one event that has a key, each worked out when the first rule asks for
    * it. Every call must be given that event.
@@ -291,13 +319,12 @@ public final class EventWeigher {
       return outcomes[condition] == PASSES;
     }
 
-    /** No less than the event weighs under the filter in a slot, whose tests it must pass. */
-    double bound(int slot, Event event) {
-      int subject = subjectOf[slot];
+    /** The event must pass the subject's tests. */
+    private double of(int subject, Event event) {
       if (bySubject[subject] < 0) {
         bySubject[subject] = subjects.get(subject).weight(event);
       }
-      return bySubject[subject] * scaleOf[slot] * (1 + 1e-9);
+      return bySubject[subject];
     }
 
     /** As {@link LaneRule#isRelevant}. */
@@ -309,10 +336,65 @@ public final class EventWeigher {
     public double bound(RuleState rule, Event event) {
       double most = 0;
       for (int slot = rule.firstSlot; slot < rule.endSlot(); slot++) {
-        double own = bound(slot, event);
+        double own = of(subjectOf[slot], event) * scaleOf[slot] * (1 + 1e-9);
         most = own > most ? own : most;
       }
       return most;
+    }
+  }
+
+  /** The weights of a few events together. Rules that ask for the same ones share their sums. */
+  final class Few {
+    private final Event[] events;
+    private final Weights[] each;
+
+    // Sets of the events, by condition and by subject.
+    private final int[] tried = new int[tested.length];
+    private final int[] holding = new int[tested.length];
+    private final int[] summed = new int[weights.length];
+
+    private final double[] sums = new double[weights.length];
+
+    Few(Event[] events, Weights[] each) {
+      this.events = events;
+      this.each = each;
+    }
+
+    /** Those of a set of the events that pass these tests, whenever they are dated. */
+    int passing(int condition, int some) {
+      if ((some & ~tried[condition]) != 0) {
+        test(condition, some);
+      }
+      return holding[condition] & some;
+    }
+
+    private void test(int condition, int some) {
+      for (int left = some & ~tried[condition]; left != 0; left &= left - 1) {
+        int place = Integer.numberOfTrailingZeros(left);
+        holding[condition] |= each[place].passes(condition, events[place]) ? 1 << place : 0;
+      }
+      tried[condition] |= some;
+    }
+
+    /** No less than a set of {@link #passing} events weigh together under a slot's filter. */
+    double weight(int slot, int some) {
+      int subject = subjectOf[slot];
+      if (summed[subject] != some) {
+        sum(subject, some);
+      }
+      double sum = sums[subject] * scaleOf[slot];
+      // Math.min and Math.max are several times slower on doubles, as they mind NaN and -0.0.
+      return sum < mostOf[slot] ? sum : mostOf[slot];
+    }
+
+    private void sum(int subject, int some) {
+      double sum = 0;
+      for (int left = some; left != 0; left &= left - 1) {
+        int place = Integer.numberOfTrailingZeros(left);
+        sum += each[place].of(subject, events[place]);
+      }
+      sums[subject] = sum * (1 + 1e-9);
+      summed[subject] = some;
     }
   }
 

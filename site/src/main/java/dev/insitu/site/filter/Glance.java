@@ -18,26 +18,27 @@ import org.jspecify.annotations.Nullable;
 final class Glance {
   private static final int MOST_EVENTS = 30;
 
-  private final EventWeigher weigher;
+  private final EventWeigher.Few weights;
 
-  // In time order.
-  private final Event[] events;
-  private final EventWeigher.Weights[] weights;
+  /** Of the events, in order. */
+  private final long[] timesMs;
 
-  /** The set of the places of the new ones. */
+  /** The set of the new ones. */
   private final int fresh;
 
   /** The time of the earliest of those. */
   final long firstMs;
 
   private Glance(LaneCache cache, List<SavedEvent> all, int fresh, long firstMs) {
-    this.weigher = cache.weigher();
-    this.events = new Event[all.size()];
-    this.weights = new EventWeigher.Weights[all.size()];
+    Event[] events = new Event[all.size()];
+    EventWeigher.Weights[] each = new EventWeigher.Weights[all.size()];
+    this.timesMs = new long[all.size()];
     for (int place = 0; place < events.length; place++) {
       events[place] = all.get(place).event();
-      weights[place] = cache.weightsOf(all.get(place).seq());
+      each[place] = cache.weightsOf(all.get(place).seq());
+      timesMs[place] = events[place].time();
     }
+    this.weights = cache.weigher().new Few(events, each);
     this.fresh = fresh;
     this.firstMs = firstMs;
   }
@@ -66,32 +67,25 @@ final class Glance {
 
   /** False only if no new event counts for the rule. */
   boolean isNewsTo(RuleOutline rule) {
-    for (int left = fresh; left != 0; left &= left - 1) {
-      int place = Integer.numberOfTrailingZeros(left);
-      if (weights[place].passes(rule.condition(), events[place])) {
-        return true;
-      }
-    }
-    return false;
+    return weights.passing(rule.condition(), fresh) != 0;
   }
 
   /** No less than any window weighs that holds a new event, with the events that were pushed. */
   double bound(RuleOutline rule) {
+    int counted = weights.passing(rule.condition(), after(firstMs - rule.withinMs()));
     double most = 0;
     for (int slot = rule.firstSlot(); slot < rule.endSlot(); slot++) {
-      double sum = 0;
-      for (int place = events.length - 1;
-          place >= 0 && events[place].time() > firstMs - rule.withinMs();
-          place--) {
-        if (weights[place].passes(rule.condition(), events[place])) {
-          sum += weights[place].bound(slot, events[place]);
-        }
-      }
-      // Math.min and Math.max are several times slower on doubles, as they mind NaN and -0.0.
-      double cap = weigher.most(slot);
-      sum = sum < cap ? sum : cap;
-      most = sum > most ? sum : most;
+      double weight = weights.weight(slot, counted);
+      most = weight > most ? weight : most;
     }
     return most;
+  }
+
+  private int after(long timeMs) {
+    int first = 0;
+    while (timesMs[first] <= timeMs) {
+      first++;
+    }
+    return (1 << timesMs.length) - (1 << first);
   }
 }

@@ -82,6 +82,9 @@ public final class KeyFilter {
   /** Whether this report gives up the claims on a crowd's key. */
   private boolean beginsWatch;
 
+  /** Whether it has too few to keep a load, which it would cost all rules' sums to work out. */
+  private boolean hasFewEvents;
+
   private Terms terms;
   private Request.@Nullable Fetch takenBack;
   private KeyIndex.@Nullable Weight around;
@@ -179,11 +182,19 @@ public final class KeyFilter {
   void finish(List<Note> notes, RuleOutline @Nullable [] outlines) {
     List<SavedEvent> fresh = events.fresh();
     Glance glance = outlines != null && !fresh.isEmpty() ? Glance.at(cache, events, fresh) : null;
+    hasFewEvents = glance != null;
     for (int position = 0; position < rules.size(); position++) {
-      boolean hasNews =
-          outlines != null && glance != null
-              ? outlines[position].keepUp() && !fitsAtAGlance(outlines[position], glance)
-              : !fresh.isEmpty() && rules.get(position).keepUp();
+      boolean hasNews;
+      if (outlines != null && glance != null) {
+        position = passPlainFits(outlines, position, glance);
+        if (position == outlines.length) {
+          break;
+        }
+        RuleOutline rule = outlines[position];
+        hasNews = rule.keepUp() && !fitsAtAGlance(rule, glance);
+      } else {
+        hasNews = !fresh.isEmpty() && rules.get(position).keepUp();
+      }
       if (hasNews || !recheckFromMs.isEmpty() || !deferred.isEmpty()) {
         mend(rules.get(position), fresh, hasNews);
       }
@@ -230,32 +241,56 @@ public final class KeyFilter {
     liftDeferred(rule);
   }
 
+  /**
+   * Returns the position of the next rule that needs more than a glance. Most keys have only the
+   * claim that all rules share, and this one loop is then all that most rules cost.
+   */
+  private int passPlainFits(RuleOutline[] outlines, int from, Glance glance) {
+    if (!terms.own().isEmpty()
+        || !history.terms.own().isEmpty()
+        || !recheckFromMs.isEmpty()
+        || !deferred.isEmpty()) {
+      return from;
+    }
+    long firstMs = glance.firstMs;
+    int shared = terms.shared().lowestFrom(firstMs);
+    boolean bearsClaim =
+        !claimants.isEmpty() && history.terms.shared().at(firstMs) == WeightLevel.NONE;
+    for (int position = from; position < outlines.length; position++) {
+      RuleOutline rule = outlines[position];
+      if (!rule.keepUp() || !glance.isNewsTo(rule)) {
+        continue;
+      }
+      int lowest = Math.max(shared, rule.lowestAllowanceFrom(firstMs));
+      if (lowest == WeightLevel.NONE || rule.pushesAll()) {
+        return position;
+      }
+      double bound = glance.bound(rule);
+      if (bound > WeightLevel.weight(lowest)) {
+        return position;
+      } else if (bearsClaim && bound > WeightLevel.weight(rule.allowanceAt(firstMs))) {
+        claimants.add(rule.rule());
+        light &= bound <= rule.shareWeight();
+      }
+    }
+    return outlines.length;
+  }
+
   /** Whether the new events fit the rule's ceiling, after what the rules before it have said. */
   private boolean fitsAtAGlance(RuleOutline outline, Glance glance) {
     if (!glance.isNewsTo(outline)) {
       return true;
     }
     RuleFilter rule = outline.rule();
-    long firstMs = glance.firstMs;
-    boolean isPlain = terms.own().isEmpty();
-    int lowest =
-        isPlain
-            ? Math.max(terms.shared().lowestFrom(firstMs), outline.lowestAllowanceFrom(firstMs))
-            : LaneCache.lowestCeiling(rule.state(), rule.allowance(), terms, firstMs);
-    if (lowest == WeightLevel.NONE
-        || outline.pushesAll()
-        || !isPlain && rule.rule().isNearHit(terms)) {
+    int lowest = LaneCache.lowestCeiling(rule.state(), rule.allowance(), terms, glance.firstMs);
+    if (lowest == WeightLevel.NONE || rule.pushesAll() || rule.rule().isNearHit(terms)) {
       return false;
     }
     double bound = glance.bound(outline);
     if (bound > WeightLevel.weight(lowest)) {
       return false;
     }
-    if (!claimants.isEmpty()
-        && bound > WeightLevel.weight(outline.allowanceAt(firstMs))
-        && wasUnclaimed(rule, firstMs)) {
-      addClaimant(rule, bound <= outline.shareWeight());
-    }
+    shareClaim(rule, glance.firstMs, bound);
     return true;
   }
 
@@ -388,7 +423,7 @@ public final class KeyFilter {
   private void enforce(RuleFilter rule, long fromMs) {
     int lowest = terms.of(rule.id()).lowestCeiling(rule.allowance(), fromMs);
     // After a pull the events are in hand, and the load would have to reach back to its start.
-    if (lowest > WeightLevel.NONE && !recheckFromMs.containsKey(rule)) {
+    if (lowest > WeightLevel.NONE && !recheckFromMs.containsKey(rule) && !hasFewEvents) {
 
       double bound = events.bound(rule.state(), fromMs, WeightLevel.weight(lowest));
       if (bound <= WeightLevel.weight(lowest)) {
@@ -452,31 +487,18 @@ public final class KeyFilter {
    */
   private void shareClaim(RuleFilter rule, long timeMs, double weight) {
     if (!claimants.isEmpty()
-        && wasUnclaimed(rule, timeMs)
+        && history.terms.of(rule.id()).claimed().at(timeMs) == WeightLevel.NONE
         && weight > WeightLevel.weight(rule.allowance().at(timeMs))) {
       addClaimant(rule, weight);
     }
   }
 
-  /** Whether the rule had no claim at this instant before this report. */
-  private boolean wasUnclaimed(RuleFilter rule, long timeMs) {
-    Terms before = history.terms;
-    return (before.own().isEmpty() ? before.shared() : before.of(rule.id()).claimed()).at(timeMs)
-        == WeightLevel.NONE;
-  }
-
   private void addClaimant(RuleFilter rule, double weight) {
-    addClaimant(rule, weight <= WeightLevel.weight(rule.share()));
-  }
-
-  private void addClaimant(RuleFilter rule, boolean isLight) {
-    if (claimants.isEmpty()) {
+    if (claimants.isEmpty() || claimants.get(claimants.size() - 1) != rule) {
       claimants.ensureCapacity(rules.size());
       claimants.add(rule);
-    } else if (claimants.get(claimants.size() - 1) != rule) {
-      claimants.add(rule);
     }
-    light &= isLight;
+    light &= weight <= WeightLevel.weight(rule.share());
   }
 
   private int ceilingAt(RuleFilter rule, long timeMs) {

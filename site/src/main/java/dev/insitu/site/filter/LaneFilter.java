@@ -55,6 +55,9 @@ public final class LaneFilter {
   /** Rules that began together would else all hold up the same beat, at every site. */
   private static final int MOST_SURVEYS = 4;
 
+  /** The index is searched for so many keys side by side, and they all stay in the cache. */
+  private static final int KEYS_AT_ONCE = 24;
+
   private final SiteState state;
   private final LaneCache cache;
   private final AdmissionControl admission;
@@ -76,6 +79,7 @@ public final class LaneFilter {
 
   private long accounted;
   private boolean oldestsTurn;
+  private boolean searchesMostKeys;
 
   /** False spares each poll a look at all rules. */
   private boolean mayLag;
@@ -199,22 +203,38 @@ public final class LaneFilter {
     for (int done = 0; done < filtered; done++) {
       doubted.next();
     }
-    for (; doubted.hasNext() && !checks.isOver(); filtered++) {
-      Map.Entry<String, LongList> next = doubted.next();
-      KeyFilter key = keys.remove(next.getKey());
-      if (key == null) {
-        KeyEvents events = new KeyEvents(cache, next.getKey(), state.closedMs());
-        if (FirstClaim.make(cache, enforced, together, events, state.closedMs(), notes)) {
-          checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + next.getValue().size()));
-          continue;
-        }
-        key = new KeyFilter(cache, enforced, events, state.closedMs());
+    while (doubted.hasNext() && !checks.isOver()) {
+      List<String> some = new ArrayList<>(KEYS_AT_ONCE);
+      while (doubted.hasNext() && some.size() < KEYS_AT_ONCE) {
+        some.add(doubted.next().getKey());
       }
-      admission.noteReportingStep();
-      finish(key, notes);
-      checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + key.events().size()));
-      checks.charge(key.events().seekUnits());
+      if (searchesMostKeys) {
+        cache.index().prefetch(some, state.closedMs() - cache.lane().withinMs());
+      }
+      int searched = 0;
+      for (int i = 0; i < some.size() && !checks.isOver(); i++, filtered++) {
+        searched += filterNewEvents(some.get(i), checks, notes) ? 1 : 0;
+      }
+      searchesMostKeys = 2 * searched > some.size();
     }
+  }
+
+  /** Returns whether that took a search for the key's earlier events. */
+  private boolean filterNewEvents(String name, WorkSlice checks, List<Note> notes) {
+    KeyFilter key = keys.remove(name);
+    if (key == null) {
+      KeyEvents events = new KeyEvents(cache, name, state.closedMs());
+      if (FirstClaim.make(cache, enforced, together, events, state.closedMs(), notes)) {
+        checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + events.fresh().size()));
+        return false;
+      }
+      key = new KeyFilter(cache, enforced, events, state.closedMs());
+    }
+    admission.noteReportingStep();
+    finish(key, notes);
+    checks.charge(WorkSlice.READ_UNITS * (READS_PER_KEY + key.events().size()));
+    checks.charge(key.events().seekUnits());
+    return true;
   }
 
   private void finish(KeyFilter key, List<Note> notes) {

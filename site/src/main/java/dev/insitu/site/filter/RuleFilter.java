@@ -306,14 +306,15 @@ public final class RuleFilter {
       withdrawal = null;
       doubtsCeilings = false;
     }
-    Statement.Allowance now =
-        announcement(backlog == null ? state.watermark() : backlog.watermark());
+    RuleWatermark watermark = backlog == null ? state.watermark() : backlog.watermark();
     boolean known =
         state.isOpen()
-            && now.level().equals(state.allowance())
-            && now.keptFromMs() == state.keptFromMs()
-            && (now.watermark().beat() == state.watermark().beat() || !mayTell(now.watermark()));
-    return known ? Optional.empty() : Optional.of(now);
+            && (withdrawal != null || allowance.equals(state.allowance()))
+            && keptFromMs == state.keptFromMs()
+            && (backlog == null
+                || watermark.beat() == state.watermark().beat()
+                || !mayTell(watermark));
+    return known ? Optional.empty() : Optional.of(announcement(watermark));
   }
 
   /** An older watermark stays true, so a backlog's progress is told only if there is room. */

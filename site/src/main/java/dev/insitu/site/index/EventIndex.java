@@ -4,6 +4,7 @@ import dev.insitu.protocol.catalog.Lane;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.List;
 
 /** Finds a lane's events by key, and knows how far it has got with taking them. */
 public interface EventIndex {
@@ -68,6 +69,9 @@ public interface EventIndex {
    * It takes no longer for a key that has more.
    */
   LongList newest(String key, long fromMs, int most);
+
+  /** Says that the {@link #newest} events of these keys will soon be asked for. */
+  default void prefetch(List<String> keys, long fromMs) {}
 
   /** The numbers of all the key's events in a range, among others, the highest first. */
   LongList numbered(String key, long fromSeq, long untilSeq);

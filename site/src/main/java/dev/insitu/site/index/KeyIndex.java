@@ -184,6 +184,17 @@ public final class KeyIndex {
     }
   }
 
+  /** Follows the chains of these keys side by side, so that their cache misses overlap. */
+  void prefetch(List<String> keys, long fromMs) {
+    long[] hashes = new long[keys.size()];
+    Arrays.setAll(hashes, i -> BlockKeys.hashOf(keys.get(i)));
+    int[] places = new int[hashes.length];
+    int oldest = Math.max(0, tables.size() - PREFETCHED_CHAINS);
+    for (int i = tables.size() - 1; i >= oldest && tables.get(i).newestMs >= fromMs; i--) {
+      tables.get(i).prefetchChains(hashes, places);
+    }
+  }
+
   /** The numbers of all the key's events in a range, among others, the highest first. */
   LongList numbered(String key, long fromSeq, long untilSeq) {
     long hash = BlockKeys.hashOf(key);

@@ -158,6 +158,25 @@ final class KeyTable {
     return word(place - 1) >>> fingerprintBits;
   }
 
+  /** Brings the buckets of these hashes into the cache. It writes over as many places. */
+  void prefetchChains(long[] hashes, int[] places) {
+    for (int i = 0; i < hashes.length; i++) {
+      places[i] = lastInMemory(hashes[i]);
+    }
+    for (int step = 0, open = hashes.length; step < 2 * EVENTS_PER_BUCKET && open > 0; step++) {
+      int left = 0;
+      for (int i = 0; i < open; i++) {
+        places[left] = places[i];
+        left += Integer.signum(places[i]);
+      }
+      // This loop has no branch that waits for what it reads.
+      for (int i = 0; i < left; i++) {
+        places[i] = placeBefore(places[i]);
+      }
+      open = left;
+    }
+  }
+
   /** Adds the numbers from {@code fromSeq} on, the highest first, until the list has so many. */
   void collect(long hash, long fromSeq, int most, LongList found) {
     for (int place = word(bucketOf(hash));

@@ -9,6 +9,7 @@ import dev.insitu.site.store.SavedBlock;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
@@ -236,6 +237,11 @@ public final class LaneIndex implements EventIndex {
   @Override
   public LongList newest(String key, long fromMs, int most) {
     return index.newest(key, fromMs, most);
+  }
+
+  @Override
+  public void prefetch(List<String> keys, long fromMs) {
+    index.prefetch(keys, fromMs);
   }
 
   @Override

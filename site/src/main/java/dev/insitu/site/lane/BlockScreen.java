@@ -9,7 +9,6 @@ import dev.insitu.site.filter.KeyLoad;
 import dev.insitu.site.index.BlockKeys;
 import dev.insitu.site.index.KeyWeights;
 import dev.insitu.site.store.SavedBlock;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -22,11 +21,13 @@ import org.jspecify.annotations.Nullable;
  * cache misses overlap, and none makes an object.
  */
 final class BlockScreen {
+  /** Under fewer different tests, an event is weighed again as quickly as its weights are kept. */
+  private static final int MANY_CONDITIONS = 4;
+
   private final LaneCache cache;
 
   // By row.
   private final BlockKeys keys = new BlockKeys();
-  private final double[] heaviest = new double[MOST_ROWS];
   private final double[] totals = new double[MOST_ROWS];
   private final long[] firstSeqs = new long[MOST_ROWS];
 
@@ -58,12 +59,15 @@ final class BlockScreen {
     }
 
     long counted = weigh(block, rows, loaded, fresh);
-    cache.index().add(block, keys, rows, heaviest);
+    cache.index().add(block, keys, rows, cache.weigher().heaviest());
     note(block, counted & sought, fresh);
 
     long doubted = doubt(block, loaded | withOwnTerms);
     for (int row = first(doubted); row < MOST_ROWS; row = next(doubted, row)) {
       cache.markUnchecked(keys.text(row), block.seq(row));
+    }
+    long glanced = cache.weigher().conditions() < MANY_CONDITIONS ? 0 : doubted & ~loaded;
+    for (int row = first(glanced); row < MOST_ROWS; row = next(glanced, row)) {
       cache.keepWeights(block.seq(row), row);
     }
     return counted;
@@ -74,7 +78,6 @@ final class BlockScreen {
     long rows = keys.take(cache.lane(), block, block.rows());
     EventWeigher weigher = cache.weigher();
     weigher.take(block);
-    Arrays.fill(heaviest, 0);
     for (int position = 0; position < cache.rules().size(); position++) {
       RuleState state = cache.rules().get(position);
       if (rules.contains(state)) {
@@ -82,10 +85,10 @@ final class BlockScreen {
         long relevant =
             weigher.relevant(position, state.rule, read & ~postpone(state, block, read));
         weigher.weigh(state, relevant);
-        weigher.raise(state, relevant, heaviest);
+        weigher.raise(state, relevant);
       }
     }
-    weights.add(block, keys, rows, heaviest);
+    weights.add(block, keys, rows, weigher.heaviest());
   }
 
   /** Those of the rows that are too costly to test for a rule that lags. */
@@ -101,7 +104,6 @@ final class BlockScreen {
     List<RuleState> rules = cache.rules();
     EventWeigher weigher = cache.weigher();
     weigher.take(block);
-    Arrays.fill(heaviest, 0);
     due = due.length == rules.size() ? due : new long[rules.size()];
     long counted = 0;
     for (int position = 0; position < due.length; position++) {
@@ -119,7 +121,7 @@ final class BlockScreen {
       long forIndex = relevant & block.from(state.weighedFromSeq);
       long forLoads = relevant & loaded;
       weigher.weigh(state, forIndex | forLoads);
-      weigher.raise(state, forIndex, heaviest);
+      weigher.raise(state, forIndex);
       for (int row = first(forLoads); row < MOST_ROWS; row = next(forLoads, row)) {
         Objects.requireNonNull(loadOf(row)).add(state, row, weigher);
       }
@@ -173,7 +175,7 @@ final class BlockScreen {
   private long overweight(SavedBlock block, long rows, boolean roughly) {
     long over = 0;
     cache.index().weighAround(block, keys, rows, roughly, totals, firstSeqs);
-    for (int position = 0; position < due.length; position++) {
+    for (int position = 0; position < due.length && over != rows; position++) {
       RuleState state = cache.rules().get(position);
       long open = due[position] & rows & ~over;
       for (int row = first(open); row < MOST_ROWS; row = next(open, row)) {

@@ -15,7 +15,6 @@ import dev.insitu.site.store.PagedLog;
 import dev.insitu.site.store.SavedEvent;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -72,44 +71,53 @@ public final class KeyHistories implements Histories {
   private static final int COMMON_TERMS = 1024;
 
   private final class Bucket extends AbstractList<KeyHistory> implements RandomAccess {
+    /** For each history, in order, its slot above its number. */
+    private long[] entries = new long[2];
 
-    // Those of the histories, in order.
-    private final IntArrayList numbers = new IntArrayList(2);
-    private final IntArrayList slots = new IntArrayList(2);
+    private int size;
 
     @Override
     public KeyHistory get(int place) {
-      return Objects.requireNonNull(histories.numbered(numbers.getInt(place)));
+      int number = (int) entries[Objects.checkIndex(place, size)];
+      return Objects.requireNonNull(histories.numbered(number));
     }
 
     @Override
     public int size() {
-      return numbers.size();
+      return size;
     }
 
     void insert(KeyHistory history, int number) {
       int place = placeOf(history);
-      numbers.add(place, number);
-      slots.add(place, history.slot);
+      entries = size < entries.length ? entries : Arrays.copyOf(entries, size + size / 2);
+      System.arraycopy(entries, place, entries, place + 1, size++ - place);
+      entries[place] = (long) history.slot << Integer.SIZE | number;
     }
 
     void remove(KeyHistory history) {
       int place = placeOf(history);
-      numbers.removeInt(place);
-      slots.removeInt(place);
+      System.arraycopy(entries, place + 1, entries, place, --size - place);
     }
 
     long occupied() {
       long bits = 0;
-      for (int i = 0; i < slots.size(); i++) {
-        bits |= bitOf(slots.getInt(i));
+      for (int place = 0; place < size; place++) {
+        bits |= bitOf(slotAt(place));
       }
       return bits;
     }
 
+    private int slotAt(int place) {
+      return (int) (entries[place] >>> Integer.SIZE);
+    }
+
     private int placeOf(KeyHistory history) {
-      int found = Arrays.binarySearch(slots.elements(), 0, slots.size(), history.slot);
-      found = found < 0 ? found : Collections.binarySearch(this, history, BY_SLOT);
+      // No history has the number 0, so this finds where the slot begins.
+      int place = -Arrays.binarySearch(entries, 0, size, (long) history.slot << Integer.SIZE) - 1;
+      if (place == size || slotAt(place) != history.slot) {
+        return place;
+      }
+      int found = Collections.binarySearch(this, history, BY_SLOT);
       return found < 0 ? -found - 1 : found;
     }
   }

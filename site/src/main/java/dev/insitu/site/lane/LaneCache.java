@@ -61,9 +61,6 @@ public final class LaneCache {
   /** Events with more columns are held without those that no rule of the lane reads. */
   private static final int FEW_COLUMNS = 32;
 
-  /** Under fewer different tests, an event is weighed again as quickly as its weights are kept. */
-  private static final int MANY_CONDITIONS = 4;
-
   /** The kept weights of the new events take about a megabyte at most. */
   private static final int MOST_KEPT_WEIGHTS = 1 << 17;
 
@@ -437,7 +434,7 @@ public final class LaneCache {
 
   /** Spares the filter the work that has been done for a row of the weigher's block. */
   void keepWeights(long seq, int row) {
-    if (weigher.conditions() >= MANY_CONDITIONS && screened.size() * slots < MOST_KEPT_WEIGHTS) {
+    if (screened.size() * slots < MOST_KEPT_WEIGHTS) {
       screened.put(seq, weigher.weightsOf(row));
     }
   }

@@ -52,6 +52,7 @@ public final class RuleState {
 
   private @Nullable Steps allowance;
   private RuleWatermark watermark = RuleWatermark.CURRENT;
+  private boolean lags;
   private long openedMs = Time.MAX_TIME;
   private long allowedMs = Time.MIN_TIME;
   private long keptFromMs = Time.MIN_TIME;
@@ -111,7 +112,12 @@ public final class RuleState {
 
   /** Whether new events are checked for the rule as they come. */
   public boolean keepsUp() {
-    return isOpen() && !watermark.lags();
+    return isOpen() && !lags;
+  }
+
+  /** What its {@link #watermark} says, without a look at that. */
+  public boolean lags() {
+    return lags;
   }
 
   /** Whether even testing the event is left to the rule's backlog. */
@@ -167,6 +173,7 @@ public final class RuleState {
     allowedMs = isOpen() && !given.level().equals(allowance()) ? nowMs : allowedMs;
     allowance = given.level();
     watermark = given.watermark();
+    lags = watermark.lags();
     keptFromMs = given.keptFromMs();
   }
 
