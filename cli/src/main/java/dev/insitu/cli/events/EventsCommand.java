@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.insitu.api.csv.Csv;
 import dev.insitu.api.csv.RecordCsv;
 import dev.insitu.cli.EventTable;
@@ -17,10 +18,13 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -32,6 +36,11 @@ import picocli.CommandLine.Parameters;
     description =
         "Fetches a key's events from all sites, and shows how it stands under each rule. Exits with 3 if a site does not answer.")
 public final class EventsCommand implements Callable<Integer> {
+  private static final Comparator<JsonNode> AS_SAVED =
+      Comparator.comparingLong((JsonNode event) -> event.get("saved_at").asLong())
+          .thenComparing(event -> event.get("site").asText())
+          .thenComparingLong(event -> event.get("seq").asLong());
+
   @Parameters(
       index = "0",
       arity = "0..1",
@@ -85,12 +94,11 @@ public final class EventsCommand implements Callable<Integer> {
     }
     Nodes coordinators = target.coordinators();
     Question question = alert == null ? ofKey(coordinators) : ofAlert(coordinators);
-    ObjectNode found = fetch(coordinators, question);
+    ObjectNode found = fetchAll(coordinators, question);
     List<JsonNode> events = found.get("events").valueStream().toList();
     if (csv) {
       export(events);
     } else {
-      addNarrowerRules(coordinators, question, found);
       output.result(found, () -> print(events, found.get("rules")));
     }
     noteWhatIsMissing(found);
@@ -146,15 +154,15 @@ public final class EventsCommand implements Callable<Integer> {
   }
 
   /** The pages as one answer. */
-  private ObjectNode fetch(Nodes coordinators, Question question)
+  private ObjectNode fetch(Nodes coordinators, String streams, Query key)
       throws IOException, InterruptedException {
-    String path = pathOf(question.stream());
+    String path = "/v1/streams/" + Nodes.segment(streams) + "/events";
     ObjectNode whole = Output.JSON.createObjectNode();
     List<JsonNode> events = new ArrayList<>();
     Set<String> unheard = new TreeSet<>();
     String next = null;
     do {
-      Query query = times.addTo(question.query()).with("after", next);
+      Query query = times.addTo(key).with("after", next);
       JsonNode page = coordinators.get(query.with("limit", limit - events.size()).on(path));
       page.get("events").forEach(events::add);
       page.get("unheard").forEach(site -> unheard.add(site.asText()));
@@ -162,24 +170,62 @@ public final class EventsCommand implements Callable<Integer> {
       whole.setAll((ObjectNode) page);
       next = page.has("next") ? page.get("next").asText() : null;
     } while (next != null && events.size() < limit);
-    events.sort(Comparator.comparingLong(event -> event.get("time").asLong()));
     whole.putArray("events").addAll(events);
     return whole.set("unheard", Output.JSON.valueToTree(unheard));
   }
 
-  private static String pathOf(String stream) {
-    return "/v1/streams/" + Nodes.segment(stream) + "/events";
-  }
-
-  /** An answer has only the rules that read just its streams. */
-  private void addNarrowerRules(Nodes coordinators, Question question, ObjectNode found)
+  /** An answer has only the rules that read just its streams, and only their archived events. */
+  private ObjectNode fetchAll(Nodes coordinators, Question question)
       throws IOException, InterruptedException {
+    ObjectNode found = fetch(coordinators, question.stream(), question.query());
     List<JsonNode> answers = new ArrayList<>(List.of(found));
     for (String narrower : question.narrower()) {
-      answers.add(coordinators.get(times.addTo(question.query()).on(pathOf(narrower))));
+      ObjectNode answer = fetch(coordinators, narrower, question.query());
+      if (!narrower.contains(",")) {
+        answer.get("events").forEach(event -> addIfAbsent(event, "stream", narrower));
+      }
+      answers.add(answer);
     }
     found.set("rules", union(answers, "rules", rule -> rule.get("name").asText()));
     found.set("unheard", union(answers, "unheard", JsonNode::asText));
+    List<JsonNode> events = distinctEvents(answers);
+    if (events.size() > limit) {
+      events = events.subList(events.size() - limit, events.size());
+      JsonNode first = events.get(0);
+      found.put(
+          "next",
+          Stream.of("saved_at", "seq", "site")
+              .map(it -> first.get(it).asText())
+              .collect(joining(".")));
+    } else {
+      answers.stream()
+          .filter(answer -> answer.has("next"))
+          .findFirst()
+          .ifPresent(answer -> found.set("next", answer.get("next")));
+    }
+    found
+        .putArray("events")
+        .addAll(
+            events.stream()
+                .sorted(Comparator.comparingLong(it -> it.get("time").asLong()))
+                .toList());
+    return found;
+  }
+
+  private static void addIfAbsent(JsonNode event, String field, String text) {
+    ((ObjectNode) event).putIfAbsent(field, TextNode.valueOf(text));
+  }
+
+  /** In the order of their saving. An archive may lack columns, so each has those of all copies. */
+  private static List<JsonNode> distinctEvents(List<JsonNode> answers) {
+    Map<JsonNode, ObjectNode> events = new TreeMap<>(AS_SAVED);
+    for (JsonNode answer : answers) {
+      for (JsonNode copy : answer.get("events")) {
+        ObjectNode event = events.computeIfAbsent(copy, first -> Output.JSON.createObjectNode());
+        copy.forEachEntry(event::putIfAbsent);
+      }
+    }
+    return List.copyOf(events.values());
   }
 
   private static JsonNode union(
