@@ -6,7 +6,9 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.insitu.ingest.BadBatch;
 import dev.insitu.ingest.BatchFormat;
+import dev.insitu.ingest.ExtraCells;
 import dev.insitu.ingest.Intake;
+import dev.insitu.ingest.RowNotes;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Schema;
@@ -44,6 +46,9 @@ final class ModelSite implements AutoCloseable {
 
   /** False below feature level 15. */
   volatile boolean takesIds = true;
+
+  /** False below feature level 17. */
+  volatile boolean takesExtraCells = true;
 
   /** Batches of so many rows stay on their way, unanswered, until {@link #releaseBatches}. */
   volatile int heldUpRows;
@@ -172,7 +177,10 @@ final class ModelSite implements AutoCloseable {
   private List<Event> decode(String text) {
     Schema known =
         schemas.computeIfAbsent(isCutOff ? STREAM.formatted("") : stream, Script::parseStream);
-    return BatchFormat.CSV.decode(text.getBytes(UTF_8), new Intake("s0", known, nowMs, 0));
+    Intake intake = new Intake("s0", known, nowMs, 0);
+    ExtraCells extra = takesExtraCells ? new ExtraCells(known) : null;
+    return BatchFormat.CSV.decode(
+        text.getBytes(UTF_8), intake, new RowNotes.Builder(intake), extra);
   }
 
   private Map<String, Object> saveAll(List<Event> batch) {

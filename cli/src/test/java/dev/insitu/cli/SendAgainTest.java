@@ -107,6 +107,16 @@ class SendAgainTest extends SendFixture {
   }
 
   @Test
+  void aSiteBelowLevel17GetsTheRowsWithoutTheirExtraCells() throws IOException {
+    site.takesExtraCells = false;
+
+    Run run = site.send(append("a.csv", "time,n,cell\n" + site.nowMs + ",0,x\n"));
+
+    assertThat(run.exitCode()).as(run.err()).isZero();
+    assertThat(site.numbers()).isEqualTo(upTo(1));
+  }
+
+  @Test
   void aRowThatIsTooOldByNowIsStillARepeat() throws IOException {
     Path file = append("a.csv", HEADER + rows(0, 2));
     site.nowMs += 3_000_000;

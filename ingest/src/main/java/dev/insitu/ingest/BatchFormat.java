@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The forms in which a batch of events may be sent. */
 public enum BatchFormat {
@@ -48,13 +49,21 @@ public enum BatchFormat {
 
   /** The same, with the notes that a site needs to save rows that have ids or may be skipped. */
   public List<Event> decode(byte[] body, Intake intake, RowNotes.Builder notes) {
+    return decode(body, intake, notes, null);
+  }
+
+  /**
+   * @param extra gets the rows' extra cells. Without it, a batch may have none.
+   */
+  public List<Event> decode(
+      byte[] body, Intake intake, RowNotes.Builder notes, @Nullable ExtraCells extra) {
     return build(
         new EventBuilder(intake, body, notes),
         events -> {
           switch (this) {
             case NDJSON -> new JsonDecoder(events).decodeLines(text(body, intake));
             case JSON -> new JsonDecoder(events).decodeArrayOrLines(text(body, intake));
-            case CSV -> new CsvDecoder(events).decode(text(body, intake));
+            case CSV -> new CsvDecoder(events, extra).decode(text(body, intake));
           }
         });
   }

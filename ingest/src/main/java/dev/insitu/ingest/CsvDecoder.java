@@ -17,6 +17,7 @@ final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
   private static final Pattern LINE_IN_MESSAGE = Pattern.compile("line (\\d+)");
 
   private final EventBuilder events;
+  private final @Nullable ExtraCells extra;
   private final Characters cell = new Characters();
 
   // The row in hand: each cell's array, or null if it is empty and unquoted, and its place there.
@@ -24,7 +25,11 @@ final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
   private int[] places = new int[2 * arrays.length];
   private int cells;
 
-  CsvDecoder(EventBuilder events) {
+  /** The place of the extra cells in each row, or -1. */
+  private int extraAt = -1;
+
+  CsvDecoder(EventBuilder events, @Nullable ExtraCells extra) {
+    this.extra = extra;
     this.events = events;
   }
 
@@ -77,7 +82,7 @@ final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
 
   private int[] readHeader() {
     int[] columns = new int[cells];
-    Arrays.setAll(columns, index -> events.column(Objects.toString(cell(index), "")));
+    Arrays.setAll(columns, this::columnAt);
     Set<Integer> named = new HashSet<>();
     for (int column : columns) {
       if (column != EventBuilder.LEFT_OUT && !named.add(column)) {
@@ -90,6 +95,15 @@ final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
       }
     }
     return columns;
+  }
+
+  private int columnAt(int index) {
+    String name = Objects.toString(cell(index), "");
+    if (extra != null && extraAt < 0 && name.equals(ExtraCells.FIELD)) {
+      extraAt = index;
+      return EventBuilder.LEFT_OUT;
+    }
+    return events.column(name);
   }
 
   private void readRow(int[] columns) {
@@ -110,6 +124,15 @@ final class CsvDecoder extends AbstractBaseCsvCallbackHandler<CsvDecoder> {
         }
       }
     }
+    if (extra == null || extraAt < 0) {
+      events.endEvent();
+      return;
+    }
+    String object = Objects.toString(cell(extraAt), null);
+    if (object != null) {
+      extra.fill(events.row(), object);
+    }
     events.endEvent();
+    extra.add(object);
   }
 }

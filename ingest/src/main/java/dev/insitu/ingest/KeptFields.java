@@ -11,24 +11,31 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.StringJoiner;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The fields of a record that may be columns of which its site has not heard yet. They are saved as
  * one JSON object in a last column, which no reader sees. A column that the stream gains later
- * takes its value from there.
+ * takes its value from there. The {@link ExtraCells} of a file's row are kept likewise.
  */
 public final class KeptFields {
   /** A longer value fits a column only if it fits {@link #WIDEST}. */
   private static final int SHORT_CHARACTERS = 1024;
 
+  private static final String NONE = "{}";
+
   private static final Schema.Column WIDEST = new Schema.Column("?", Schema.Type.UNCERTAIN_TEXT);
 
   /** No declared column can have this name. */
   private static final Schema.Column COLUMN = new Schema.Column("?", Schema.Type.TEXT);
+
+  /** Stands in its place if the object holds cells, which have no types. */
+  private static final Schema.Column CELLS = new Schema.Column("?cells", Schema.Type.TEXT);
 
   private KeptFields() {}
 
@@ -37,12 +44,21 @@ public final class KeptFields {
     return stream.with(COLUMN);
   }
 
+  /** The same for {@link ExtraCells#keepWith}. It needs feature level 17. */
+  public static Schema addCellsTo(Schema stream) {
+    return stream.with(CELLS);
+  }
+
   /** The columns of a saved batch that readers see. */
   public static Schema removeFrom(Schema saved) {
-    int last = saved.columns().size() - 1;
-    return last >= 0 && saved.columns().get(last).equals(COLUMN)
-        ? new Schema(saved.name(), saved.columns().subList(0, last))
+    return endsWith(saved, COLUMN) || endsWith(saved, CELLS)
+        ? new Schema(saved.name(), saved.columns().subList(0, saved.columns().size() - 1))
         : saved;
+  }
+
+  private static boolean endsWith(Schema saved, Schema.Column column) {
+    int last = saved.columns().size() - 1;
+    return last >= 0 && saved.columns().get(last).equals(column);
   }
 
   /**
@@ -63,8 +79,12 @@ public final class KeptFields {
         dropped.accept(field.getKey());
       }
     }
+    return with(event, object.toString());
+  }
+
+  static Event with(Event event, @Nullable String object) {
     List<Value> values = new ArrayList<>(event.values());
-    values.add(new Value.Text(object.toString()));
+    values.add(new Value.Text(Objects.requireNonNullElse(object, NONE)));
     return new Event(event.time(), event.site(), values);
   }
 
@@ -76,20 +96,26 @@ public final class KeptFields {
   public static UnaryOperator<Event> reading(Schema saved, Schema wider) {
     int own = saved.columns().size() - 1;
     List<Schema.Column> gained = wider.columns().subList(own, wider.columns().size());
+    boolean areCells = endsWith(saved, CELLS);
     return event -> {
       List<Value> values = new ArrayList<>(event.values().subList(0, own));
-      Map<String, CharSequence> fields =
-          !gained.isEmpty() && event.value(own) instanceof Value.Text kept
-              ? fieldsOf(kept.text())
-              : Map.of();
-      for (Schema.Column column : gained) {
-        values.add(
-            Optional.ofNullable(fields.get(column.name()))
-                .flatMap(json -> valueOf(column, json))
-                .orElse(column.whenMissing()));
+      if (!gained.isEmpty()) {
+        String object = event.value(own) instanceof Value.Text kept ? kept.text() : NONE;
+        values.addAll(areCells ? ExtraCells.valuesOf(gained, object) : valuesOf(gained, object));
       }
       return new Event(event.time(), event.site(), values);
     };
+  }
+
+  private static List<Value> valuesOf(List<Schema.Column> columns, String object) {
+    Map<String, CharSequence> fields = fieldsOf(object);
+    return columns.stream()
+        .map(
+            column ->
+                Optional.ofNullable(fields.get(column.name()))
+                    .flatMap(json -> valueOf(column, json))
+                    .orElse(column.whenMissing()))
+        .toList();
   }
 
   /** What this JSON means in the column, unless a batch that gave it would be refused. */

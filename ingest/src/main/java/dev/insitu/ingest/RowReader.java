@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Anything else is a {@link BadValue}.
  */
 public final class RowReader {
-  private static final int MAX_TEXT_BYTES = 1024;
+  static final int MAX_TEXT_BYTES = 1024;
 
   /** For one event's texts and outcomes, so that any message which holds it stays small. */
   private static final int MAX_EVENT_BYTES = 256 << 10;

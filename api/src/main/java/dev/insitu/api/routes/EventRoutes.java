@@ -9,8 +9,10 @@ import dev.insitu.api.http.Route;
 import dev.insitu.host.config.Digests;
 import dev.insitu.ingest.BadBatch;
 import dev.insitu.ingest.BatchFormat;
+import dev.insitu.ingest.ExtraCells;
 import dev.insitu.ingest.Intake;
 import dev.insitu.ingest.Json;
+import dev.insitu.ingest.KeptFields;
 import dev.insitu.ingest.Rejections;
 import dev.insitu.ingest.RowForm;
 import dev.insitu.ingest.RowNotes;
@@ -125,6 +127,7 @@ final class EventRoutes {
       throw Problem.badRequest(
           "the batch is for the site %s, but this node is of %s".formatted(meant, site.site()));
     }
+    long catalogVersion = site.catalogVersion();
     Schema stream = stream(request);
     BatchFormat format =
         BatchFormat.of(request.mediaType())
@@ -143,7 +146,8 @@ final class EventRoutes {
     Executor decoder = weight > LARGE_BATCH_BYTES ? LARGE_BATCHES : Runnable::run;
     return CompletableFuture.completedFuture(request.body())
         .thenComposeAsync(
-            body -> decodeAndSave(request, format, intake, identity, correction), decoder);
+            body -> decodeAndSave(request, format, intake, catalogVersion, identity, correction),
+            decoder);
   }
 
   /** Below level 15 it answers 400, as the older builds among the site's members do. */
@@ -182,11 +186,14 @@ final class EventRoutes {
       Request request,
       BatchFormat format,
       Intake intake,
+      long catalogVersion,
       Optional<Batch.Identity> identity,
       ClockCorrections.Correction correction) {
     try {
       RowNotes.Builder rows = new RowNotes.Builder(intake);
-      var events = format.decode(request.body(), intake, rows);
+      ExtraCells extra = new ExtraCells(intake.stream());
+      boolean takesExtra = site.level().allows(FeatureLevel.V17);
+      var events = format.decode(request.body(), intake, rows, takesExtra ? extra : null);
       RowNotes notes = rows.build();
       boolean hasIds = notes.marks().hasIds() || !intake.stream().unique().isEmpty();
       Batch batch =
@@ -198,7 +205,9 @@ final class EventRoutes {
               events,
               correction.sender(),
               notes);
-      return site.save(batch, sourceOf(request), Seen.of(request))
+      Optional<Seen> seen = Seen.of(request);
+      return withCellsInDoubt(batch, extra, catalogVersion, request)
+          .thenCompose(whole -> site.save(whole, sourceOf(request), seen))
           .thenCompose(receipt -> orEarlier(receipt, identity))
           .whenComplete(
               (receipt, failure) -> {
@@ -231,6 +240,21 @@ final class EventRoutes {
           .thenCompose(
               receipt -> answerLater(receipt.orElseThrow(refusal), identity, intake, false));
     }
+  }
+
+  /** Extra cells are saved only if they may be of columns that the site has yet to hear of. */
+  private CompletableFuture<Batch> withCellsInDoubt(
+      Batch batch, ExtraCells extra, long catalogVersion, Request request) {
+    if (extra.isEmpty()) {
+      return CompletableFuture.completedFuture(batch);
+    }
+    return site.mayBeOutdated(catalogVersion, request.arrival().monotonicMs())
+        .thenApply(
+            isInDoubt ->
+                isInDoubt
+                    ? batch.withEvents(
+                        KeptFields.addCellsTo(batch.stream()), extra.keepWith(batch.events()))
+                    : batch);
   }
 
   private static Problem badRow(int status, long line, String reason) {

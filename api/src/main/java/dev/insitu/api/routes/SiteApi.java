@@ -50,6 +50,14 @@ public interface SiteApi extends NodeApi {
     return CompletableFuture.completedFuture(true);
   }
 
+  /**
+   * Whether a client may have been told of a later catalog before this reading of {@link
+   * #monotonicMs}, as while the site is cut off. It may wait for the coordinators, but not long.
+   */
+  default CompletableFuture<Boolean> mayBeOutdated(long catalogVersion, long monotonicMs) {
+    return CompletableFuture.completedFuture(false);
+  }
+
   default FeatureLevel level() {
     return FeatureLevel.NEWEST;
   }

@@ -1,6 +1,5 @@
 package dev.insitu.cli.events;
 
-import dev.insitu.ingest.BadValue;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
@@ -19,11 +18,11 @@ final class BatchColumns {
     names = cellsOf(header);
   }
 
-  /** Returns whether the reason for a refusal names one more column that the site lacks. */
-  boolean learnFrom(String reason) {
+  /** Returns whether a refusal names one more column that the site lacks. */
+  boolean learnFrom(Refusal refusal) {
     int before = unknown.cardinality();
     IntStream.range(0, names.size())
-        .filter(column -> reason.startsWith("unknown column " + BadValue.quote(names.get(column))))
+        .filter(column -> refusal.isOfUnknownColumn(names.get(column)))
         .forEach(unknown::set);
     return unknown.cardinality() > before;
   }

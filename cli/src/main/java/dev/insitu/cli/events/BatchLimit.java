@@ -32,7 +32,7 @@ final class BatchLimit {
   }
 
   private static long sizeOf(Row row) {
-    return ID_CHARACTERS + row.text().length();
+    return ID_CHARACTERS + row.characters();
   }
 
   /** Whether smaller batches might get through where this one did not. */

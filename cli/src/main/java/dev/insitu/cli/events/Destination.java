@@ -2,11 +2,13 @@ package dev.insitu.cli.events;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.insitu.cli.client.Nodes;
+import dev.insitu.ingest.ExtraCells;
 import dev.insitu.ingest.RowId;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 
@@ -47,14 +49,21 @@ final class Destination {
   private boolean settle(List<Row> rows) throws IOException, InterruptedException {
     List<Row> batch = new ArrayList<>();
     List<Reject> unknown = new ArrayList<>();
-    StringBuilder body = new StringBuilder(RowId.FIELD + "," + columns.header());
+    boolean hasExtra =
+        sites.takesExtraCells(site) && rows.stream().anyMatch(it -> it.extra() != null);
+    StringBuilder body = new StringBuilder(RowId.FIELD + ",");
+    body.append(hasExtra ? ExtraCells.FIELD + "," : "").append(columns.header());
     for (Row row : rows) {
       Optional<Reject> reject = columns.rejectIfUnknown(row);
       if (reject.isPresent()) {
         unknown.add(reject.get());
       } else {
         batch.add(row);
-        body.append(row.id()).append(',').append(columns.cut(row.text()));
+        body.append(row.id()).append(',');
+        if (hasExtra) {
+          body.append(Objects.requireNonNullElse(row.extra(), "")).append(',');
+        }
+        body.append(columns.cut(row.text()));
       }
     }
     if (!batch.isEmpty() && !post(batch, body.toString())) {
@@ -85,7 +94,10 @@ final class Destination {
         int blamed = refusal.blamedAmong(Refusal.linesOf(batch));
         if (!Refusal.isOfRows(status)) {
           throw refused;
-        } else if (columns.learnFrom(refusal.reason()) || refusal.agedWhileItWaited()) {
+        } else if (refusal.isOfUnknownColumn(ExtraCells.FIELD)) {
+          sites.onExtraCellsRefused(site);
+          return false;
+        } else if (columns.learnFrom(refusal) || refusal.agedWhileItWaited()) {
           return false;
         } else if (blamed < 0 && !sites.stillTakesIds(site)) {
           throw new IOException("the site is below feature level 15 again, or not yet at it");

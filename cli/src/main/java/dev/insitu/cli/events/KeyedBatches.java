@@ -158,7 +158,7 @@ final class KeyedBatches {
   }
 
   private int onRefused(List<Row> batch, Refusal refusal) throws IOException {
-    if (to.columns.learnFrom(refusal.reason()) || refusal.agedWhileItWaited()) {
+    if (to.columns.learnFrom(refusal) || refusal.agedWhileItWaited()) {
       return 0;
     }
     refusal.nowMs().ifPresent(nowMs -> forgottenMs = nowMs - Time.LATEST_MS - Time.KEPT_MS);

@@ -1,6 +1,7 @@
 package dev.insitu.cli.events;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.insitu.ingest.BadValue;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -41,6 +42,10 @@ record Refusal(long line, String reason) {
   int blamedAmong(List<Long> lines) {
     int found = Collections.binarySearch(lines, line);
     return found >= 0 ? found : -found - 2;
+  }
+
+  boolean isOfUnknownColumn(String name) {
+    return reason.startsWith("unknown column " + BadValue.quote(name));
   }
 
   boolean isTooOld() {

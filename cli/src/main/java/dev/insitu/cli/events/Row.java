@@ -12,9 +12,10 @@ import org.jspecify.annotations.Nullable;
  * @param text its line of a batch, without the id
  * @param written as the file has it
  * @param equalRows how many stand between it and its header
+ * @param extra the {@link dev.insitu.ingest.ExtraCells} as one cell of a batch, if it has any
  */
 @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-@JsonPropertyOrder({"site", "line", "time_ms", "text", "written", "equal_rows", "id"})
+@JsonPropertyOrder({"site", "line", "time_ms", "text", "written", "equal_rows", "id", "extra"})
 record Row(
     String site,
     long line,
@@ -22,12 +23,18 @@ record Row(
     String text,
     String written,
     long equalRows,
-    @Nullable String id) {
+    @Nullable String id,
+    @Nullable String extra) {
   /** The time of a row that has none, and so is never too old. */
   static final long UNTIMED = Long.MAX_VALUE;
 
   boolean timed() {
     return timeMs != UNTIMED;
+  }
+
+  /** What it takes in a batch, without the id. */
+  int characters() {
+    return text.length() + (extra == null ? 0 : extra.length());
   }
 
   Reject rejected(String reason) {

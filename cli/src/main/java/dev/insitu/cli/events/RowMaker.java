@@ -1,5 +1,6 @@
 package dev.insitu.cli.events;
 
+import dev.insitu.ingest.file.Cells;
 import dev.insitu.ingest.file.EventFile;
 import java.io.IOException;
 import java.time.Instant;
@@ -62,6 +63,23 @@ record RowMaker(
     }
     file.appendCells(text, checked);
     return new Row(
-        site, file.line(), timeMs, text.toString(), file.written(), id.equalRows(), id.text());
+        site,
+        file.line(),
+        timeMs,
+        text.toString(),
+        file.written(),
+        id.equalRows(),
+        id.text(),
+        extraOf(file));
+  }
+
+  private static @Nullable String extraOf(EventFile file) {
+    String object = file.extraCells();
+    if (object == null) {
+      return null;
+    }
+    StringBuilder cell = new StringBuilder(2 * object.length());
+    Cells.append(cell, object);
+    return cell.toString();
   }
 }

@@ -72,7 +72,7 @@ final class Shipment {
       bySite.put(row.site(), waiting);
     }
     waiting.rows().add(row);
-    heldCharacters += row.text().length();
+    heldCharacters += row.characters();
     if (++heldRows == MOST_ROWS || heldCharacters >= MOST_CHARACTERS) {
       dispatch();
     }

@@ -6,6 +6,7 @@ import dev.insitu.cli.client.Query;
 import dev.insitu.cli.client.Target;
 import dev.insitu.rules.Lateness;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,6 +17,8 @@ import java.util.concurrent.ConcurrentHashMap;
 
 /** Posts one stream's batches to sites. An empty name means whichever is at the given addresses. */
 final class Sites {
+  private static final Duration RETRY_EXTRA = Duration.ofSeconds(10);
+
   private final Target target;
   private final boolean reachesOnlyOne;
   private final String stream;
@@ -26,6 +29,10 @@ final class Sites {
 
   private final Map<String, BatchLimit> limits = new HashMap<>();
   private final Set<String> takingIds = new HashSet<>();
+
+  /** When each site last refused extra cells, as it does below feature level 17. */
+  private final Map<String, Long> refusedExtraNanos = new HashMap<>();
+
   private String lastToSave = "";
 
   Sites(Target target, String stream) {
@@ -99,6 +106,16 @@ final class Sites {
   boolean stillTakesIds(String site) throws IOException, InterruptedException {
     takingIds.remove(site);
     return takesIds(site);
+  }
+
+  /** False for some seconds after a refusal, so that a sender that runs on notices an upgrade. */
+  boolean takesExtraCells(String site) {
+    Long refusedNanos = refusedExtraNanos.get(site);
+    return refusedNanos == null || System.nanoTime() - refusedNanos > RETRY_EXTRA.toNanos();
+  }
+
+  void onExtraCellsRefused(String site) {
+    refusedExtraNanos.put(site, System.nanoTime());
   }
 
   /** How many events the site has saved under a key. It asks with a body that is no batch. */

@@ -114,7 +114,7 @@ class ShipmentTest {
     Sites sites = new Sites(target, "calls");
     Shipment shipment = new Shipment(first -> new Destination(sites, "s0", "n\n", tally)::send);
     for (int row = 1; row <= 5; row++) {
-      shipment.add(new Row("s0", row + 1, Row.UNTIMED, row + "\n", "", 0, "id" + row));
+      shipment.add(new Row("s0", row + 1, Row.UNTIMED, row + "\n", "", 0, "id" + row, null));
     }
     shipment.flush();
     return tally;

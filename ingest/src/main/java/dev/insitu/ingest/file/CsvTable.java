@@ -44,6 +44,7 @@ final class CsvTable implements Table {
   // The latest header: its names, where it has each column of the first, and why it is of no use.
   private List<String> names = List.of();
   private int[] positions = {};
+  private int[] otherPositions = {};
   private @Nullable String headerFlaw;
   private List<Label> labels = List.of();
   private boolean padded;
@@ -101,7 +102,11 @@ final class CsvTable implements Table {
             .mapToObj(position -> labelAt(position, row.get(position)))
             .sorted(Comparator.comparing(Label::text))
             .toList();
-    hasOtherColumns |= latest.stream().anyMatch(it -> !it.isEmpty() && !expected.contains(it));
+    otherPositions =
+        IntStream.range(0, latest.size())
+            .filter(at -> !latest.get(at).isEmpty() && !expected.contains(latest.get(at)))
+            .toArray();
+    hasOtherColumns |= otherPositions.length > 0;
     positions =
         latest.equals(header)
             ? IntStream.range(0, header.size()).toArray()
@@ -230,6 +235,16 @@ final class CsvTable implements Table {
   @Override
   public boolean hasOtherColumns() {
     return hasOtherColumns;
+  }
+
+  @Override
+  public void forEachOther(BiConsumer<String, String> action) {
+    for (int position : otherPositions) {
+      String cell = cellAt(position, padded);
+      if (cell != null) {
+        action.accept(names.get(position), cell);
+      }
+    }
   }
 
   private boolean isEmptyRow() {

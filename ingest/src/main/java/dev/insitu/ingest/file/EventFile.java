@@ -2,6 +2,8 @@ package dev.insitu.ingest.file;
 
 import dev.insitu.ingest.BadValue;
 import dev.insitu.ingest.ColumnNames;
+import dev.insitu.ingest.ExtraCells;
+import dev.insitu.ingest.NumberCells;
 import dev.insitu.ingest.RowReader;
 import dev.insitu.ingest.TimeColumn;
 import dev.insitu.rules.Event;
@@ -356,9 +358,8 @@ public final class EventFile implements Closeable {
     }
     String cell = edit.apply(written);
     try {
-      // A program that quotes every cell writes a missing number as "".
-      return cell.isBlank() ? null : NumberCells.plain(declared, cell, table.layout().separator());
-    } catch (IllegalArgumentException ambiguous) {
+      return NumberCells.plain(declared, cell, table.layout().separator());
+    } catch (BadValue ambiguous) {
       throw mistake(Objects.requireNonNull(ambiguous.getMessage()));
     }
   }
@@ -441,6 +442,16 @@ public final class EventFile implements Closeable {
       }
     }
     line.append('\n');
+  }
+
+  /** The row's {@link ExtraCells}, or null if it has none. */
+  public @Nullable String extraCells() {
+    if (!table.hasOtherColumns()) {
+      return null;
+    }
+    ExtraCells.Writer extra = new ExtraCells.Writer(table.layout().separator());
+    table.forEachOther(extra);
+    return extra.finish();
   }
 
   /** A site could not find half of a pair, since UTF-8 has no way to send it. */

@@ -24,13 +24,16 @@ final class JsonTable implements Table {
   private static final CsvLayout PLAIN = new CsvLayout(',', 1, false);
   private static final int MOST_NAMES_NOTED = 100;
 
+  /** A value in a column that is not expected. */
+  private record Other(JsonToken kind, String text) {}
+
   private final Lines lines;
   private final FileForm form;
   private final List<String> expected;
   private final Consumer<String> notes;
   private final @Nullable String[] cells;
   private final @Nullable JsonToken[] kinds;
-  private final Map<String, String> others = new LinkedHashMap<>();
+  private final Map<String, Other> others = new LinkedHashMap<>();
   private final Set<String> noted = new HashSet<>();
 
   /** The row's values but its time, under the names that the file has. */
@@ -56,7 +59,7 @@ final class JsonTable implements Table {
         throw mistake(line.flaw());
       } else if (!line.text().isBlank()) {
         read(line.text());
-        others.forEach(this::leaveOut);
+        others.forEach((name, other) -> leaveOut(name, other.text()));
         return true;
       }
     }
@@ -79,6 +82,16 @@ final class JsonTable implements Table {
   @Override
   public boolean hasOtherColumns() {
     return hasOtherColumns;
+  }
+
+  @Override
+  public void forEachOther(BiConsumer<String, String> action) {
+    others.forEach(
+        (name, other) -> {
+          if (other.kind() != JsonToken.VALUE_NULL && other.kind() != JsonToken.START_ARRAY) {
+            action.accept(name, other.text());
+          }
+        });
   }
 
   private void read(String text) {
@@ -116,7 +129,7 @@ final class JsonTable implements Table {
     }
     int position = expected.indexOf(name);
     if (position < 0) {
-      others.put(name, value);
+      others.put(name, new Other(kind, value));
       hasOtherColumns = true;
     } else if (kinds[position] != null) {
       throw mistake(name + " is given twice");

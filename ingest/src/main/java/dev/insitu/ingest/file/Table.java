@@ -61,6 +61,9 @@ interface Table {
   /** Whether a column that is not expected has been met. */
   boolean hasOtherColumns();
 
+  /** Gives the name and the cell of each of the row's values in such a column. */
+  void forEachOther(BiConsumer<String, String> action);
+
   /** Null if the value is missing, or the position is negative. */
   @Nullable String cell(int position);
 

@@ -11,6 +11,7 @@ import dev.insitu.host.config.Caller;
 import dev.insitu.host.config.NodeConfig;
 import dev.insitu.ingest.Intake;
 import dev.insitu.protocol.clock.ClusterClock;
+import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.cluster.Topology;
@@ -655,6 +656,11 @@ public final class SiteNode implements Role, ReplicatedLog.Replica, SiteApi {
   @Override
   public CompletableFuture<Boolean> isLatest(long catalogVersion) {
     return runtime.askUpToDate(() -> site.catalog().version() == catalogVersion);
+  }
+
+  @Override
+  public CompletableFuture<Boolean> mayBeOutdated(long catalogVersion, long monotonicMs) {
+    return catalogQuestions.doubts(catalogVersion, monotonicMs - Time.NOTICE_MS);
   }
 
   @Override

@@ -92,6 +92,10 @@ public record Batch(
   }
 
   public Batch withEvents(List<Event> others) {
-    return new Batch(stream, identity, bookmark, shiftMs, others, sender, notes);
+    return withEvents(stream, others);
+  }
+
+  public Batch withEvents(Schema columns, List<Event> others) {
+    return new Batch(columns, identity, bookmark, shiftMs, others, sender, notes);
   }
 }

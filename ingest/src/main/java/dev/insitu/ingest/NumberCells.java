@@ -1,12 +1,12 @@
-package dev.insitu.ingest.file;
+package dev.insitu.ingest;
 
-import dev.insitu.ingest.BadValue;
 import dev.insitu.rules.Schema;
 import java.math.BigDecimal;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Undoes what spreadsheets and data frames do to numbers, where that has only one reading. */
-final class NumberCells {
+public final class NumberCells {
   private static final Pattern DECIMAL_COMMA = Pattern.compile("-?\\d+,\\d+");
   private static final Pattern WHOLE_WITH_POINT = Pattern.compile("-?\\d{1,15}[.,]0+");
 
@@ -20,9 +20,16 @@ final class NumberCells {
 
   private NumberCells() {}
 
-  /** A cell that is no text, as a site takes it: without spaces, and with a decimal point. */
-  static String plain(Schema.Column column, String cell, char separator) {
+  /**
+   * A cell that is no text, as a site takes it: without spaces, and with a decimal point. It is
+   * null if the value is missing, and a {@link BadValue} if it has two readings.
+   */
+  public static @Nullable String plain(Schema.Column column, String cell, char separator) {
     String plain = cell.strip();
+    // A program that quotes every cell writes a missing number as "".
+    if (plain.isEmpty()) {
+      return null;
+    }
     boolean whole = column.type() == Schema.Type.INT || column.type() == Schema.Type.UNCERTAIN_INT;
     if (whole && hasExponent(plain)) {
       return withoutExponent(plain);
@@ -32,7 +39,7 @@ final class NumberCells {
     if (mark < 0) {
       return plain;
     } else if (AMBIGUOUS.matcher(plain).matches()) {
-      throw new IllegalArgumentException(
+      throw new BadValue(
           ("%s is %s, in which the mark may group thousands or begin a fraction; save the file"
                   + " with commas between its cells, decimal points and no grouping")
               .formatted(column.name(), BadValue.quote(plain)));
