@@ -8,6 +8,7 @@ import dev.insitu.protocol.codec.ByteReader;
 import dev.insitu.protocol.codec.ByteWriter;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.KeyedHash;
+import dev.insitu.rules.Lateness;
 import dev.insitu.rules.Schema;
 import dev.insitu.site.archive.RowKeys;
 import dev.insitu.site.archive.RowKeys.Table;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * The ids and idempotency keys of one late stream, from when its log is about to drop them until
  * its lateness is over. They lie beside the archives, and so are copied and replayed as those are.
+ *
+ * <p>A site that is out of touch may be missing a raise, so it keeps them for every stream, and for
+ * longer. Of a stream that has never been late, it leaves out the ids of rows with times: the age
+ * of such a row shows that it may be a repeat.
  *
  * <p>Only a proposer reads them. What was saved after it had looked is still in the log.
  */
@@ -63,6 +68,7 @@ final class OldIds implements Heir {
   private final List<Write> unwritten = new ArrayList<>();
   private final AgingRows rows;
   private Schema declared;
+  private long doubtedFromMs = Time.MAX_TIME;
 
   // These are stored.
   private long resumeSeq = -1;
@@ -129,10 +135,11 @@ final class OldIds implements Heir {
     declared = later;
   }
 
-  /** Whether its stream is late, or has been so lately that some ids are still needed. */
-  boolean isNeeded(long closedMs) {
+  /** Whether its stream is late or may be, or has been so lately that some ids are still needed. */
+  boolean isNeeded(IdTerm term) {
     return !declared.lateness().isDeclaredUsual()
-        || declared.lateness().heldFromMs(closedMs) < closedMs - Time.LATEST_MS;
+        || declared.lateness().heldFromMs(term.nowMs()) < term.nowMs() - Time.LATEST_MS
+        || term.hasOldDoubts();
   }
 
   /**
@@ -140,6 +147,7 @@ final class OldIds implements Heir {
    * events are dated before {@code forgottenMs}. The log may still have their batches' keys.
    */
   void skipTo(long seq, long forgottenMs, IdTerm term) {
+    doubtedFromMs = term.doubtedFromMs();
     if (agreedSeq < seq) {
       if (resumeSeq < seq && declared.lateness().changedMs() > 0) {
         knownFromMs = Math.max(knownFromMs, forgottenMs);
@@ -205,11 +213,25 @@ final class OldIds implements Heir {
       long endSeq = Math.min(untilSeq, batch.firstSeq() + batch.receipt().count());
       takeKey(batch, resumeSeq);
       if (batch.stream().equals(stream) && recent.hasIds(resumeSeq)) {
-        events.forEachOriginal(resumeSeq, endSeq, this::take);
+        takeIds(batch, endSeq);
       }
       resumeSeq = endSeq;
     }
     commit();
+  }
+
+  private void takeIds(EventStore.Held batch, long endSeq) {
+    if (!declared.lateness().equals(Lateness.USUAL)) {
+      events.forEachOriginal(resumeSeq, endSeq, this::take);
+      return;
+    }
+    for (long seq = resumeSeq; seq < endSeq; seq++) {
+      if (recent.marksOf(seq).isTimed(0)) {
+        knownFromMs = Math.max(knownFromMs, batch.agedFromMs() + Time.EARLIEST_MS);
+      } else {
+        take(events.original(seq), seq);
+      }
+    }
   }
 
   private void take(EventStore.Original saved, long seq) {
@@ -259,7 +281,8 @@ final class OldIds implements Heir {
 
   private void put(int kind, byte[] key, ByteWriter value, long atMs) {
     kinds |= 1 << kind;
-    rows.put(key, value.toByteArray(), atMs, declared.lateness().declaredMs());
+    long lifeMs = Math.max(declared.lateness().declaredMs(), atMs - doubtedFromMs);
+    rows.put(key, value.toByteArray(), atMs, lifeMs);
   }
 
   // Finding.
@@ -271,7 +294,11 @@ final class OldIds implements Heir {
   /** Whether a row has brought this id that may still be repeated. */
   boolean has(RowId id, IdTerm term) {
     AgingRows.Found found = hasAny(BROUGHT) ? rows.get(keyOf(id)) : null;
-    return found != null && term.mayBeRepeated(skipToRest(found));
+    if (found == null) {
+      return false;
+    }
+    long fromMs = skipToRest(found);
+    return term.mayBeRepeated(fromMs) || term.isInDoubt(fromMs);
   }
 
   boolean hasUniqueIds() {
@@ -301,8 +328,12 @@ final class OldIds implements Heir {
   Optional<Receipt> receiptFor(Batch.Identity identity, IdTerm term) {
     for (int kind : new int[] {WHOLE_RECEIPT, RECEIPT}) {
       AgingRows.Found found = hasAny(kind) ? rows.get(keyOf(kind, identity)) : null;
-      if (found != null && term.mayBeRepeated(skipToRest(found))) {
-        boolean isSame = found.value().readLong() == identity.body();
+      if (found == null) {
+        continue;
+      }
+      long fromMs = skipToRest(found);
+      boolean isSame = found.value().readLong() == identity.body();
+      if (term.mayBeRepeated(fromMs) || (isSame && term.isInDoubt(fromMs))) {
         Receipt.Saved saved = (Receipt.Saved) BatchCodec.readReceipt(found.value());
         return Optional.of(isSame ? saved : new Receipt.KeyReused(saved.count()));
       }

@@ -54,6 +54,7 @@ public final class SavedIds {
   private long forgottenMs;
 
   private long incarnationMs = Time.MIN_TIME;
+  private long confirmedMs = Time.MAX_TIME;
 
   /** Takes the repeats out of one batch. Entries may be applied between its steps. */
   public interface Sifter {
@@ -103,14 +104,36 @@ public final class SavedIds {
 
   /** Those that must be shown the events before their ids are forgotten here. */
   public List<Heir> heirs(long closedMs) {
+    if (new IdTerm(Lateness.USUAL, closedMs, confirmedMs).hasOldDoubts()) {
+      streams.forEach(this::keepOldIdsOf);
+    }
     List<Heir> heirs = new ArrayList<>(0);
     for (OldIds old : oldByStream.values()) {
-      if (old.isNeeded(closedMs)) {
+      if (isNeeded(old, closedMs)) {
         old.skipTo(idsOf(old.stream).firstSeq(), forgottenMs, termOf(old.stream, closedMs));
         heirs.add(old);
       }
     }
     return heirs;
+  }
+
+  private void keepOldIdsOf(Schema stream) {
+    if (!oldByStream.containsKey(stream.name())) {
+      oldIdsOf(stream.name()).adopt(stream);
+      oldIdsOf(stream.name()).enter(incarnationMs);
+    }
+  }
+
+  private boolean isNeeded(OldIds old, long closedMs) {
+    return old.isNeeded(termOf(old.stream, closedMs));
+  }
+
+  /**
+   * The site has heard of all changes of a lateness before this instant. With {@link
+   * Time#MAX_TIME}, nothing is kept for any other.
+   */
+  public void confirm(long atMs) {
+    confirmedMs = atMs;
   }
 
   /** Call it at each checkpoint. */
@@ -121,7 +144,9 @@ public final class SavedIds {
 
   private IdTerm termOf(String stream, long closedMs) {
     return new IdTerm(
-        Schema.named(stream, streams).map(Schema::lateness).orElse(Lateness.USUAL), closedMs);
+        Schema.named(stream, streams).map(Schema::lateness).orElse(Lateness.USUAL),
+        closedMs,
+        confirmedMs);
   }
 
   public void adopt(Message.Catalog catalog) {
@@ -131,8 +156,7 @@ public final class SavedIds {
       if (oldByStream.containsKey(stream.name())) {
         oldIdsOf(stream.name()).adopt(stream);
       } else if (!stream.lateness().equals(Lateness.USUAL)) {
-        oldIdsOf(stream.name()).adopt(stream);
-        oldIdsOf(stream.name()).enter(incarnationMs);
+        keepOldIdsOf(stream);
       }
     }
     uniqueByStream =
@@ -316,13 +340,13 @@ public final class SavedIds {
             floorMs,
             (origin, receipt, agedFromMs) -> {
               OldIds old = oldByStream.get(origin.stream());
-              if (old != null && old.isNeeded(closedMs)) {
+              if (old != null && isNeeded(old, closedMs)) {
                 old.keep(origin.identity(), receipt, origin.seq(), agedFromMs);
               }
             });
     for (Map.Entry<String, StreamIds> ids : byStream.entrySet()) {
       OldIds old = oldByStream.get(ids.getKey());
-      long takenSeq = old != null && old.isNeeded(closedMs) ? old.agreedSeq() : Long.MAX_VALUE;
+      long takenSeq = old != null && isNeeded(old, closedMs) ? old.agreedSeq() : Long.MAX_VALUE;
       position = Math.min(position, ids.getValue().forgetBefore(Math.min(firstSeq, takenSeq)));
     }
     pages.discardBefore(Math.min(pages.end(), position));

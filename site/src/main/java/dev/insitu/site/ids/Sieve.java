@@ -121,7 +121,8 @@ final class Sieve {
 
   private boolean repeatsOld(OldIds ids) {
     OldIds.Trace earlier = ids.find(rows.unique(), rows.stream(), event());
-    if (earlier == null || !term.mayBeRepeated(earlier.agedFromMs())) {
+    if (earlier == null
+        || !(term.mayBeRepeated(earlier.agedFromMs()) || term.isInDoubt(earlier.agedFromMs()))) {
       return false;
     }
     // A batch with fewer columns than the earlier one can't be compared, and is never saved twice.
@@ -179,7 +180,7 @@ final class Sieve {
       noteConflict("the saved event " + publicSeq, difference.get());
     }
     // A row that passed the test of its age may get here after its id has expired.
-    return difference.isEmpty() && (isInForce || wasTimed);
+    return difference.isEmpty() && (isInForce || wasTimed || term.isInDoubt(fromMs));
   }
 
   /** Whether the row was sent with this time, or both were sent without one. */

@@ -542,6 +542,7 @@ public final class SiteState {
       floorMs = Math.min(floorMs, lane.neededFromMs(closedMs()));
     }
     Map<Archive, Long> archiveFloorsMs = new LinkedHashMap<>();
+    ids.confirm(latenessKnownMs());
     Set<Heir> heirs = new LinkedHashSet<>(ids.heirs(closedMs()));
     for (LaneCache cache : lanes()) {
       cache.reserveFrom(reservedFromMs);
@@ -652,6 +653,14 @@ public final class SiteState {
     }
     return Math.max(confirmedMs - CONFIRMATION_SLACK_MS, closedMs() - Time.KEPT_MS - extraLateMs())
         - Time.SURE_WINDOW_MS;
+  }
+
+  /** A site without room logs no confirmations, and so can't tell what it has missed. */
+  private long latenessKnownMs() {
+    if (!catalog.level().allows(FeatureLevel.V17)) {
+      return Time.MAX_TIME;
+    }
+    return keepsSpareEvents() ? confirmedMs - CONFIRMATION_SLACK_MS : Time.MIN_TIME;
   }
 
   private long extraLateMs() {

@@ -6,14 +6,14 @@ import dev.insitu.ingest.Rejections;
 import dev.insitu.rules.Lateness;
 import dev.insitu.site.log.Batch;
 import dev.insitu.site.log.Receipt;
-import dev.insitu.testing.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a site knows of a late stream's rows once its log has dropped them. */
 class OldIdsTest {
@@ -120,19 +120,64 @@ class OldIdsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The site has forgotten the key, and no time shows how old the batch is.",
-      withExceptions = KnownBug.class)
   void soDoesAnEarlierOneWhoseBatchHasNoTimes() {
     site = new SiteOfThree(PLAIN, IdLimits.USUAL);
+    site.upgrade();
     long raisedMs = site.nowMs;
     Receipt first = saved(site.batch("id,n\na,1\n", 1L, 0, false));
     site.pass(3 * HOUR_MS);
 
     raise(raisedMs);
 
-    Receipt second = site.save(1, site.batch("id,n\na,1\n", 1L, 0, false));
-    KnownBug.breaks(() -> assertThat(second).isEqualTo(first));
+    assertThat(site.save(1, site.batch("id,n\na,1\n", 1L, 0, false))).isEqualTo(first);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", " LATE UP TO 2 HOURS"})
+  void noRowWithoutATimeIsSavedAgainDuringTheCutOrAfterIt(String lateness) {
+    for (String stream : List.of(PLAIN, UNIQUE)) {
+      site = new SiteOfThree(stream + lateness, IdLimits.USUAL);
+      site.upgrade();
+      long raisedMs = site.nowMs;
+      String withId = "@id,id,n\n%032x,a,1\n".formatted(7);
+      String inPart = "id,n\nb,1\nc,x\n";
+      site.save(withId);
+      Receipt first = saved(site.batch(inPart, 1L, 0, true));
+      site.pass(4 * HOUR_MS);
+      outliveTheLog();
+
+      for (boolean isHealed : new boolean[] {false, true}) {
+        if (isHealed) {
+          raise(raisedMs);
+          site.confirm();
+          site.pass(10 * MINUTE_MS);
+        }
+        assertThat(saved(site.batch(withId, null, 0, false)).skipped().repeats()).isEqualTo(1);
+        assertThat(saved(site.batch(inPart, 1L, 0, true))).isEqualTo(first);
+      }
+      assertThat(site.members[0].savedEvents()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aDoubtRefusesNothingAndEndsWithAConfirmation() {
+    site = new SiteOfThree(UNIQUE, IdLimits.USUAL);
+    site.upgrade();
+    saved(site.batch("id,n\na,1\nb,1\n", 1L, 0, false));
+    site.save("time,id,n\n%d,c,1\n".formatted(site.nowMs + MINUTE_MS - 1_000));
+    site.pass(64 * MINUTE_MS);
+    String oldest = "time,id,n\n%d,d,1\n".formatted(site.nowMs - HOUR_MS);
+    assertThat(saved(site.batch(oldest, null, 0, false)).count()).isEqualTo(1);
+    site.pass(2 * HOUR_MS);
+
+    assertThat(site.members[0].heldIds()).as("a key, and the ids without times").isEqualTo(3);
+    assertThat(saved(site.batch("id,n\na,2\n", 1L, 0, false)).count()).isEqualTo(1);
+
+    site.confirm();
+    site.pass(2 * MINUTE_MS);
+
+    assertThat(site.members[0].heldIds()).isEqualTo(1);
+    assertThat(saved(site.batch("id,n\nb,1\n", null, 0, false)).count()).isEqualTo(1);
   }
 
   @Test
@@ -176,8 +221,41 @@ class OldIdsTest {
     }
   }
 
+  /** The same with and without times, for the rows whose true lateness has not passed. */
+  @Property(tries = 12)
+  void norDoesAnyRaiseDuringACut(@ForAll long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    boolean isUnique = random.nextBoolean();
+    site = new SiteOfThree(isUnique ? UNIQUE : PLAIN, IdLimits.USUAL);
+    site.upgrade();
+    List<String> rows = new ArrayList<>();
+    List<Long> savedMs = new ArrayList<>();
+    Lateness declared = Lateness.USUAL;
+    for (int step = 0; step < 12; step++) {
+      if (random.nextInt(3) == 0) {
+        long lateMs = declared.declaredMs() + HOUR_MS * random.nextInt(1, 4);
+        declared = declared.changed(lateMs, site.nowMs, site.nowMs + MINUTE_MS);
+      }
+      if (random.nextInt(4) == 0) {
+        site.adopt(site.stream.withLateness(declared));
+        site.confirm();
+      }
+      String time = random.nextBoolean() ? "" : "" + (site.nowMs + random.nextLong(MINUTE_MS));
+      rows.add("time,id,n\n%s,a%d,1\n".formatted(time, step));
+      savedMs.add(site.nowMs);
+      for (int row = 0; row < rows.size(); row++) {
+        if (declared.remembers(savedMs.get(row), site.nowMs)) {
+          site.save(0, site.batch(rows.get(row), isUnique ? null : Long.valueOf(row), 0, true));
+        }
+      }
+      assertThat(site.members[0].savedEvents()).isEqualTo(rows.size());
+      site.pass(random.nextLong(70 * MINUTE_MS));
+    }
+  }
+
   private void raise(long fromMs) {
-    site.adopt(site.stream.withLateness(Lateness.USUAL.changed(6 * HOUR_MS, fromMs, fromMs)));
+    site.adopt(
+        site.stream.withLateness(site.stream.lateness().changed(6 * HOUR_MS, fromMs, fromMs)));
   }
 
   private void outliveTheLog() {

@@ -5,9 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import dev.insitu.ingest.BatchFormat;
 import dev.insitu.ingest.Intake;
 import dev.insitu.ingest.RowNotes;
+import dev.insitu.protocol.cluster.FeatureLevel;
 import dev.insitu.protocol.cluster.Topology;
 import dev.insitu.protocol.message.Message;
 import dev.insitu.protocol.message.Network;
+import dev.insitu.protocol.proto.CatalogExtras;
 import dev.insitu.rules.Schema;
 import dev.insitu.rules.Script;
 import dev.insitu.site.Site;
@@ -40,6 +42,7 @@ final class SiteOfThree {
   private final int[] applied = new int[members.length];
   private final HeapStore leadersStore = new HeapStore();
   private long catalogVersion;
+  private CatalogExtras extras = CatalogExtras.getDefaultInstance();
 
   SiteOfThree(String statement, IdLimits limits) {
     this.limits = limits;
@@ -82,7 +85,21 @@ final class SiteOfThree {
   void adopt(Schema later) {
     stream = later;
     members[0].receive(
-        "c0", new Message.Catalog(++catalogVersion, nowMs, List.of(stream), List.of()));
+        "c0",
+        new Message.Catalog(++catalogVersion, nowMs, List.of(stream), List.of()).with(extras));
+    pass(1000);
+  }
+
+  /** It begins at the oldest level. */
+  void upgrade() {
+    extras = CatalogExtras.newBuilder().setLevel(FeatureLevel.NEWEST.number()).build();
+    adopt(stream);
+    confirm();
+  }
+
+  /** A gateway says that the site has the latest catalog. */
+  void confirm() {
+    members[0].receive("c0", new Message.CatalogConfirmation(catalogVersion, nowMs));
     pass(1000);
   }
 
