@@ -35,6 +35,7 @@ class CountedHeapTest {
     PUSHES_OF_FEW_KEYS(rules(1, 1), 50, 500, n -> call("k" + n % 8_000, 1)),
     RULES(rules(20, 3), 5, 500, n -> call("+38591" + n, 0.2)),
     BATCHES(";", 30, 1, n -> call("k", 0)),
+    BATCHES_OF_REPEATS(" UNIQUE (k);", 30, 1, n -> call("k", 0)),
     IDS(" UNIQUE (k);", 300, 500, n -> call("" + n, 0));
 
     final String script;

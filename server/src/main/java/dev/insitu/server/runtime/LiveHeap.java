@@ -54,7 +54,7 @@ public final class LiveHeap {
     roomyMs = monotonicMs.getAsLong();
   }
 
-  static LiveHeap ofThisProcess(LongSupplier monotonicMs) {
+  public static LiveHeap ofThisProcess(LongSupplier monotonicMs) {
     List<MemoryPoolMXBean> pools =
         ManagementFactory.getMemoryPoolMXBeans().stream()
             .filter(pool -> pool.getType() == MemoryType.HEAP)

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.insitu.coordinator.work.Workers;
 import dev.insitu.rules.WorkBudget;
+import dev.insitu.server.runtime.LiveHeap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
@@ -95,6 +96,16 @@ class TableMemoryTest {
     assertThat(pool.hasRoomFor(task(LARGE_BYTES, () -> {}), ROOM_BYTES)).isFalse();
     assertThat(pool.hasRoomFor(task(LARGE_BYTES, () -> {}), ROOM_BYTES / 2)).isTrue();
     assertThat(pool.hasRoomFor(task(ROOM_BYTES, () -> {}), ROOM_BYTES)).isTrue();
+  }
+
+  @Test
+  void liveWorkWhoseTableExceedsTheRealHeapDoesNotGetIt() {
+    pool.measureRoomBy(LiveHeap.ofThisProcess(() -> 0)::hasRoomFor);
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    Workers.CostlyTask task = task(2 * heapBytes, () -> {});
+
+    assertThat(pool.hasRoomFor(task, heapBytes)).isFalse();
+    assertThat(pool.hasRoomFor(task, heapBytes / 100)).isTrue();
   }
 
   @Test

@@ -71,6 +71,20 @@ class LiveHeapTest {
   }
 
   @Test
+  void hasRoomByWhatIsAliveAndCollectsOnlyBeforeItSaysNo() {
+    liveMb = 400;
+    garbageMb = 300;
+    assertThat(heap.hasRoomFor(150 * MB)).isTrue();
+    assertThat(collections).isZero();
+
+    assertThat(heap.hasRoomFor(350 * MB)).isTrue();
+    assertThat(collections).isOne();
+
+    garbageMb = 300;
+    assertThat(heap.hasRoomFor(351 * MB)).isFalse();
+  }
+
+  @Test
   void seesWhatThisProcessHolds() {
     LiveHeap real = LiveHeap.ofThisProcess(() -> 0);
     byte[][] held = new byte[64 << 10][1 << 10];
