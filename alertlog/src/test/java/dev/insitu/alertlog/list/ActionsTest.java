@@ -18,6 +18,7 @@ import dev.insitu.alertlog.store.InMemoryStore;
 import dev.insitu.alertlog.store.Rows;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.cluster.FeatureLevel;
+import dev.insitu.protocol.list.ActionResults;
 import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ActionOutcome.Result;
@@ -332,6 +333,7 @@ class ActionsTest {
     log.apply(new Command.DeleteRule("lasting", T, T));
 
     assertThat(act("lasting", "+1", T - 1, T + 9)).isEqualTo(Result.WITHDRAWN);
+    assertThat(ActionResults.word(Result.WITHDRAWN)).isEqualTo("removed");
     assertThat(entry("+1")).isEmpty();
   }
 

@@ -1425,7 +1425,7 @@ components:
         timeUnit: {type: string}
         timeFormat: {type: string}
         timeZone: {type: string}
-    ActionResult: {enum: [added, extended, present, limit, list_unavailable, list_full, invalid_key, removed, restored, withdrawn]}
+    ActionResult: {enum: [added, extended, present, limit, list_unavailable, list_full, invalid_key, removed, restored]}
     Action:
       type: object
       description: What the rule's THEN has done with an alert's key. Revisions and shadows have none.

@@ -20,9 +20,14 @@ public final class ActionResults {
         && outcome.getResult() != ActionOutcome.Result.WITHDRAWN;
   }
 
-  /** As records and metrics spell it. */
+  /**
+   * As records spell it. Clients know a fixed set of words. To remove a rule's action is a person's
+   * decision like that to remove an entry, and only the reason tells the two apart.
+   */
   public static String word(ActionOutcome.Result result) {
-    return result.name().toLowerCase(Locale.ROOT);
+    return result == ActionOutcome.Result.WITHDRAWN
+        ? word(ActionOutcome.Result.REMOVED)
+        : result.name().toLowerCase(Locale.ROOT);
   }
 
   public static Optional<String> whyNot(ActionOutcome outcome) {
