@@ -469,6 +469,10 @@ public final class AlertLogStateMachine {
     return gaps.hasRuleGap(gap);
   }
 
+  public boolean hasEndOfRuleGap(Command.Gap gap) {
+    return gaps.hasEndOfRuleGap(gap);
+  }
+
   public OptionalLong lossFoundMs() {
     return gaps.lossFoundMs();
   }

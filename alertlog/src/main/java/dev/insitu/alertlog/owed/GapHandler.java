@@ -146,6 +146,13 @@ public final class GapHandler implements StateHandler {
     return last != null && last.untilMs() >= gap.untilMs();
   }
 
+  /** Whether an earlier gap of that rule and site has its last windows. */
+  public boolean hasEndOfRuleGap(Command.Gap gap) {
+    return ruleGaps.values().stream()
+        .filter(it -> it.site().equals(gap.site()) && it.rule().equals(gap.rule()))
+        .anyMatch(it -> it.fromMs() < gap.untilMs() && gap.untilMs() <= it.untilMs());
+  }
+
   private static String ruleGapId(Command.Gap gap) {
     return gap.fromMs() + "/" + gap.site() + "/" + gap.rule();
   }

@@ -31,6 +31,7 @@ public final class ExpiredEventGaps {
     if (ticket != null && !ticket.isDone()) {
       return;
     }
+    ticket = null;
     for (EvaluationContext context : lanes) {
       for (LaneRule rule : context.lane().members()) {
         context
@@ -50,15 +51,21 @@ public final class ExpiredEventGaps {
         Math.max(
             rule.fromMs(),
             Math.max(0, begunMs - Time.EVALUATED_MS - context.lane().extraLateMs(begunMs)));
-    if (context.lane().latenessChangedMs() > 0) {
-      // The site may only have missed a raise. Earlier windows had expired when it said so.
-      fromMs = Math.max(fromMs, context.lane().horizonMs(keptFromMs + Time.KEPT_MS));
-    }
+    long expiredMs = nowMs - Time.KEPT_MS - context.lane().graceMs(nowMs);
+    boolean mayHaveMissedARaise = context.lane().latenessChangedMs() > 0;
+    // The site has not been settled since it said so. Its own gap stands for what has expired.
+    fromMs = mayHaveMissedARaise ? Math.max(fromMs, expiredMs) : fromMs;
     Command.Gap gap = new Command.Gap(site.name(), fromMs, untilMs, nowMs, rule.rule().name());
     if (!rule.isPreparing()
-        && untilMs > Math.max(rule.fromMs(), nowMs - Time.KEPT_MS - context.lane().graceMs(nowMs))
-        && !alertLog.hasRuleGap(gap)) {
+        && untilMs > Math.max(rule.fromMs(), expiredMs)
+        && !alertLog.hasRuleGap(gap)
+        && !(mayHaveMissedARaise && alertLog.hasEndOfRuleGap(gap))) {
       ticket = proposer.propose(gap);
     }
+  }
+
+  /** Whether the log is still to get a gap. No site may be settled until it has. */
+  boolean isOwed() {
+    return ticket != null;
   }
 }

@@ -568,7 +568,7 @@ public final class GapTracker {
       }
       due =
           longAway && debt.fromMs < alertLog.owedFromMs(site)
-              ? new Command.Owed(site, Math.floorDiv(debt.fromMs, MINUTE_MS) * MINUTE_MS)
+              ? new Command.Owed(site, minuteOf(debt.fromMs))
               : null;
     } else if (!isTooOld(debt.oldestMs(), nowMs)) {
       return true;
@@ -588,6 +588,12 @@ public final class GapTracker {
       debt.ticket = proposer.propose(due);
     }
     return false;
+  }
+
+  /** The log takes 0 for the beginning of time, so no later instant is rounded down to that. */
+  private static long minuteOf(long timeMs) {
+    long minuteMs = Math.floorDiv(timeMs, MINUTE_MS) * MINUTE_MS;
+    return minuteMs == 0 ? timeMs : minuteMs;
   }
 
   private static boolean isAway(SiteStream stream) {

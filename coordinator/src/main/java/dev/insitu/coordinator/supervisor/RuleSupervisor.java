@@ -118,6 +118,11 @@ public final class RuleSupervisor {
     lateBacklogs.onAlert(alert, nowMs);
   }
 
+  /** See {@link ExpiredEventGaps#isOwed}. */
+  public boolean owesAGap() {
+    return expiredEvents.isOwed();
+  }
+
   /** Call it about once a second. */
   public void poll(boolean lead, boolean timeConfirmed, long nowMs) {
     if (lead && !timeConfirmed) {

@@ -95,6 +95,28 @@ class ChangedLatenessTest {
   }
 
   @Test
+  void itsGapsHaveNoWindowsFromBeforeTheRaise() {
+    begin(3 * HOUR, 10);
+    change(2 * HOUR);
+    skip(50 * MINUTE);
+    stage.cut("s1");
+    long raisedMs = nowMs();
+    change(6 * HOUR);
+    skip(5 * MINUTE);
+    spread(nowMs());
+    skip(220 * MINUTE);
+    heal();
+    stage.restartCoordinators();
+    stage.pass(2 * MINUTE);
+
+    assertNoWrongAnswer();
+    assertThat(stage.gaps())
+        .filteredOn(gap -> gap.rule().equals("busy"))
+        .singleElement()
+        .satisfies(gap -> assertThat(gap.fromMs()).isGreaterThan(raisedMs - 10 * MINUTE));
+  }
+
+  @Test
   void aLoweringThatIsTakenBackGivesNoGap() {
     begin(6 * HOUR, 10);
     change(HOUR);
