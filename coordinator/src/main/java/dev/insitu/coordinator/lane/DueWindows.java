@@ -1,6 +1,7 @@
 package dev.insitu.coordinator.lane;
 
 import dev.insitu.coordinator.evaluation.Decision;
+import dev.insitu.coordinator.evaluation.EvaluationContext;
 import dev.insitu.coordinator.evaluation.WholeWindows;
 import dev.insitu.coordinator.state.SpillArea;
 import dev.insitu.coordinator.state.SpilledDueWindows;
@@ -8,6 +9,7 @@ import dev.insitu.coordinator.state.WaitingWindows;
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.cluster.Timeouts;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.CopiedEnds;
 import java.util.Comparator;
@@ -260,7 +262,7 @@ public final class DueWindows {
 
   /** Returns whether none is left. */
   private boolean openDue(LaneRule rule, Queue queue) {
-    long beat = lane.context().forRule(rule).asOfBeat();
+    long beat = dueBeat(rule);
     opened = 0;
     while (!queue.byBeat.isEmpty() && queue.byBeat.first().beat() <= beat) {
       WaitingWindows next = queue.byBeat.first();
@@ -271,6 +273,18 @@ public final class DueWindows {
       queue.spilled.takeDue(beat, next -> open(rule, next));
     }
     return queue.byKey.isEmpty() && queue.spilled.isEmpty();
+  }
+
+  /**
+   * While a site is unheard, no window gets a verdict, and each is listed as pending once it is
+   * due. That must not wait for a slow site's watermark.
+   */
+  private long dueBeat(LaneRule rule) {
+    EvaluationContext context = lane.context();
+    long beat = context.forRule(rule).asOfBeat();
+    return context.unheard().isEmpty() || !context.hasWatermark() || !context.keepsUp(rule)
+        ? beat
+        : Math.max(beat, (context.nowMs() - Timeouts.ALERT_DEADLINE_MS / 2) / context.beatMs());
   }
 
   /** A key that is parked keeps its ends, so no later window can be alerted ahead of them. */

@@ -95,6 +95,22 @@ class SlowSiteTest {
   }
 
   @Test
+  void aWindowThatFallsDueWhileAnotherSiteIsCutOffIsListedWithoutIt() {
+    stage = new Stage(Stage.RULES.replace("0.6;", "0.6 SETTLE 10 SECONDS;"));
+    stage.pass(2_000);
+    stage.call("s1", 2, 0.9);
+    stage.pass(1_000);
+    slowDown(4_000, 30_000);
+    stage.pass(5_000);
+    stage.cut("s2");
+    stage.pass(3_800);
+
+    assertThat(stage.pending(stage.active(), 10))
+        .singleElement()
+        .satisfies(window -> assertThat(window.waitingFor()).containsExactly("s2"));
+  }
+
+  @Test
   void itIsNotNamedWhileOnlyItsOwnMatchWaits() {
     slowDown(3_000, 3_000);
     stage.call("s0", 2, 0.9);
