@@ -2,9 +2,11 @@ package dev.insitu.reference;
 
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Exact;
+import dev.insitu.rules.Expressions;
 import dev.insitu.rules.Predicate;
 import dev.insitu.rules.Row;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
@@ -15,6 +17,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +44,9 @@ final class StepsModel extends JudgedModel {
 
   private final Worlds worlds;
 
+  /** The columns that links read, with the site and the time if they do. */
+  private final Set<Integer> compared = new HashSet<>();
+
   /** For each step and for the end, the number of steps in earlier stages. */
   private final List<Integer> stepsBefore = new ArrayList<>();
 
@@ -53,6 +59,9 @@ final class StepsModel extends JudgedModel {
     steps = body.sequence().steps();
 
     worlds = new Worlds(new Predicate.Always(), body.operands());
+    body.links().stream()
+        .flatMap(link -> Expressions.operands(link.test()))
+        .forEach(operand -> Expressions.forEachLeaf(operand, this::noteCompared));
     List<List<Rule.Step>> stages = body.sequence().stages();
     stages.forEach(
         stage -> stepsBefore.addAll(Collections.nCopies(stage.size(), stepsBefore.size())));
@@ -60,6 +69,27 @@ final class StepsModel extends JudgedModel {
     for (Exact.Absence absence : body.absences()) {
       absences.put(stages.subList(0, absence.stage()).stream().mapToInt(List::size).sum(), absence);
     }
+  }
+
+  private void noteCompared(Predicate.Operand leaf) {
+    if (leaf instanceof Predicate.ColumnRef own) {
+      compared.add(own.column());
+    } else if (leaf instanceof Predicate.EarlierRef earlier) {
+      compared.add(earlier.column());
+    }
+  }
+
+  /**
+   * The event without what no link reads. Those that compare alike then make one partial match,
+   * where each subset of them would be a state of its own.
+   */
+  private Event asCompared(Event event) {
+    return new Event(
+        compared.contains(Predicate.TIME) ? event.time() : 0,
+        compared.contains(Predicate.SITE) ? event.site() : "",
+        IntStream.range(0, event.values().size())
+            .mapToObj(column -> compared.contains(column) ? event.value(column) : Value.ABSENT)
+            .toList());
   }
 
   @Override
@@ -133,12 +163,13 @@ final class StepsModel extends JudgedModel {
         nowMs = event.time();
       }
       Map<State, Double> next = new LinkedHashMap<>();
+      Event asCompared = asCompared(event);
       worlds.forEach(
           event,
           (world, chance) ->
               states.forEach(
                   (state, weight) -> {
-                    State later = after(state, event, world);
+                    State later = after(state, asCompared, world);
                     if (!body.endsInAbsence() && hasWhole(later.made())) {
                       matched += weight * chance;
                     } else if (weight * chance > NEGLIGIBLE) {

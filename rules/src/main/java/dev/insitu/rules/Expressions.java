@@ -78,7 +78,8 @@ public final class Expressions {
     return leaves.build();
   }
 
-  private static void forEachLeaf(Operand operand, Consumer<Operand> action) {
+  /** Gives the columns and constants of an expression. */
+  public static void forEachLeaf(Operand operand, Consumer<Operand> action) {
     if (operand instanceof Call call) {
       call.arguments().forEach(argument -> forEachLeaf(argument, action));
     } else if (operand instanceof Predicate.Case choice) {

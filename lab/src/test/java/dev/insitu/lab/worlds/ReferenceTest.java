@@ -8,6 +8,8 @@ import dev.insitu.reference.Model.Bounds;
 import dev.insitu.reference.Reference;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Rule;
+import dev.insitu.rules.Script;
+import dev.insitu.rules.Value;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
@@ -15,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import net.jqwik.api.Example;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import net.jqwik.api.constraints.IntRange;
@@ -31,6 +34,31 @@ class ReferenceTest {
     assertThat(reference.probability(window)).isCloseTo(expected, within(1e-12));
     assertThat(reference.isHit(window))
         .isEqualTo(expected >= enumeration.rule.threshold() - Rule.TOLERANCE);
+  }
+
+  /** Each subset of the uncertain first steps was once a state of its own. */
+  @Example
+  void manyFirstStepsOfOneInstantThatCompareAlikeTakeNoRoom() {
+    Rule rule =
+        Script.parse(
+                """
+                CREATE STREAM s (k TEXT, n INT, shop TEXT, risky UNCERTAIN BOOLEAN);
+                CREATE RULE r ON s PARTITION BY k WITHIN 1 MINUTE PATTERN (a z NOT c)
+                DEFINE a AS risky, z AS z.shop <> a.shop, c AS n < 0
+                WITH PROBABILITY >= 0.5 SETTLE 3 SECONDS;
+                """)
+            .rules()
+            .get(0);
+    List<Event> window = new ArrayList<>();
+    for (int n = 0; n <= 60; n++) {
+      Value shop = new Value.Text(n < 60 ? "x" : "y");
+      Value risky = new Value.Chance(n < 60 ? 0.02 : 0);
+      window.add(
+          new Event(n / 60, "s0", List.of(new Value.Text("k"), new Value.Int(n), shop, risky)));
+    }
+
+    assertThat(new Reference(rule).probability(window))
+        .isCloseTo(1 - Math.pow(0.98, 60), within(1e-12));
   }
 
   @Property(tries = 300)
