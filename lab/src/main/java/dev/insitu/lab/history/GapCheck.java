@@ -18,6 +18,9 @@ final class GapCheck {
   /** Sites tell the age of their events in minutes, and a gap's bounds are whole minutes too. */
   private static final long ROUNDING_MS = 180_000;
 
+  /** Windows are still evaluated for some minutes after they have expired. */
+  private static final long SPARE_MS = Time.KEPT_MS - Time.LATEST_MS;
+
   private final History history;
 
   GapCheck(History history) {
@@ -91,7 +94,27 @@ final class GapCheck {
         .map(Term::rule)
         .filter(rule -> rule.name().equals(gap.rule()) && !gap.site().equals(Command.Gap.ALL_SITES))
         .anyMatch(
-            rule -> history.lateness.wasRaiseMissed(rule, gap.site(), gap.fromMs(), gap.untilMs()));
+            rule ->
+                history.lateness.missedRaises(rule, gap.site(), gap.raisedAtMs()).stream()
+                    .anyMatch(raise -> hasLostEvents(rule, raise, gap)));
+  }
+
+  /**
+   * Whether the site has let an event expire that a window of the gap needs by the raise. The gap
+   * has no windows from before the raise, and none that begin after all that it let expire.
+   */
+  private boolean hasLostEvents(Rule rule, Latenesses.MissedRaise raise, Command.Gap gap) {
+    return gap.fromMs() >= raise.atMs() - SPARE_MS - rule.settleMs()
+        && gap.untilMs() <= raise.droppedBeforeMs() + rule.reachMs()
+        && history.saved.entrySet().stream()
+            .filter(source -> rule.stream().reads(source.getKey().stream()))
+            .flatMap(source -> source.getValue().stream())
+            .filter(it -> it.site().equals(gap.site()))
+            .mapToLong(it -> it.saved().savedAtMs())
+            .anyMatch(
+                savedMs ->
+                    savedMs > gap.fromMs() - rule.reachMs() - ROUNDING_MS
+                        && savedMs < raise.droppedBeforeMs());
   }
 
   private boolean wasKeptWaiting(Command.Gap gap, long seenMs) {

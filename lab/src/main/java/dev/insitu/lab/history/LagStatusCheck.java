@@ -10,6 +10,7 @@ import dev.insitu.protocol.message.KeyStatus;
 import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.PendingWindow.Cursor;
 import dev.insitu.rules.Event;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -41,18 +42,30 @@ final class LagStatusCheck {
             .filter(it -> it.rule().equals(rule) && !it.lagging() && isCalm(it.askedMs()))
             .toList();
     if (!evidence.lags.isEmpty() && !denials.isEmpty()) {
-      Map<Seen, Long> completedMs = new LinkedHashMap<>();
-      evidence.recordsByKey.values().stream()
-          .flatMap(List::stream)
-          .filter(seen -> !seen.alert().revision())
-          .forEach(
-              seen ->
-                  completedMs.put(
-                      seen,
-                      deadlines.completedMs(
-                          evidence.window(seen.alert().key(), seen.alert().endMs()))));
-      denials.forEach(denial -> checkDenial(denial, completedMs));
+      Map<Long, Map<Seen, Long>> byLosses = new HashMap<>();
+      for (LagAnswer denial : denials) {
+        long losses = history.losses.stream().filter(it -> it.atMs() < denial.askedMs()).count();
+        checkDenial(
+            denial, byLosses.computeIfAbsent(losses, any -> completedMs(deadlines, denial)));
+      }
     }
+  }
+
+  /** An event that its site had lost by then completes nothing, until it is sent again. */
+  private Map<Seen, Long> completedMs(DeadlineCheck deadlines, LagAnswer denial) {
+    Map<Seen, Long> completedMs = new LinkedHashMap<>();
+    evidence.recordsByKey.values().stream()
+        .flatMap(List::stream)
+        .filter(seen -> !seen.alert().revision())
+        .forEach(
+            seen ->
+                completedMs.put(
+                    seen,
+                    deadlines.completedMs(
+                        evidence.window(seen.alert().key(), seen.alert().endMs()).stream()
+                            .filter(it -> !evidence.wasLost(it, denial.askedMs()))
+                            .toList())));
+    return completedMs;
   }
 
   private boolean isCalm(long atMs) {

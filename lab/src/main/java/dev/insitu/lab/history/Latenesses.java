@@ -9,7 +9,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * What takes the place of the hour, by what the operator has declared. Around a change that is not
@@ -20,6 +22,9 @@ public final class Latenesses {
   private static final long NOTICE_MS = 120_000;
 
   private record Change(long atMs, long lateMs) {}
+
+  /** A site went by the shorter lateness until the events before a later instant had expired. */
+  record MissedRaise(long atMs, long droppedBeforeMs) {}
 
   private final Map<String, List<Change>> byStream = new HashMap<>();
   private final List<Fault> faults;
@@ -47,26 +52,36 @@ public final class Latenesses {
     return raisesMs;
   }
 
+  /** The raises of the rule's streams that the site can have missed until this instant. */
+  List<MissedRaise> missedRaises(Rule rule, String site, long untilMs) {
+    return namesOf(rule).stream().flatMap(it -> missedRaises(it, site, untilMs)).toList();
+  }
+
   /**
-   * Whether a raise may have reached the site so late that it lacks events of the rule's windows in
-   * this span. It has dropped nothing that was under an hour old.
+   * If the site can have missed the stream's first raise, it has let the ids of the events before
+   * the instant returned expire. It keeps those of a stream that has been late.
    */
-  boolean wasRaiseMissed(Rule rule, String site, long fromMs, long untilMs) {
-    for (String stream : namesOf(rule)) {
-      List<Change> changes = changesOf(stream);
-      for (int i = 1; i < changes.size(); i++) {
-        long atMs = changes.get(i).atMs();
-        long droppedMs = knownMs(atMs, site::equals) - Time.LATEST_MS;
-        long spareMs = Time.KEPT_MS + rule.reachMs() + rule.settleMs();
-        if (changes.get(i).lateMs() > changes.get(i - 1).lateMs()
-            && droppedMs > atMs
-            && fromMs >= atMs - spareMs
-            && untilMs <= droppedMs + rule.reachMs()) {
-          return true;
-        }
-      }
-    }
-    return false;
+  public long forgottenBeforeMs(String stream, String site, long nowMs) {
+    List<Change> changes = changesOf(stream);
+    return missedRaises(stream, site, nowMs)
+        .filter(it -> changes.get(0).lateMs() == Time.LATEST_MS)
+        .filter(it -> it.atMs() == changes.get(1).atMs())
+        .mapToLong(MissedRaise::droppedBeforeMs)
+        .findFirst()
+        .orElse(Time.MIN_TIME);
+  }
+
+  private Stream<MissedRaise> missedRaises(String stream, String site, long untilMs) {
+    List<Change> changes = changesOf(stream);
+    return IntStream.range(1, changes.size())
+        .filter(i -> changes.get(i).lateMs() > changes.get(i - 1).lateMs())
+        .mapToObj(
+            i -> {
+              long atMs = changes.get(i).atMs();
+              long heardMs = Math.min(untilMs, knownMs(atMs, site::equals));
+              return new MissedRaise(atMs, heardMs - changes.get(i - 1).lateMs());
+            })
+        .filter(it -> it.droppedBeforeMs() > it.atMs());
   }
 
   /** For so long after its end, the rule's window is surely still evaluated. */

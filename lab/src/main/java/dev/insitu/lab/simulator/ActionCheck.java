@@ -9,6 +9,7 @@ import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.codec.CommandCodec;
 import dev.insitu.protocol.list.ActionResults;
 import dev.insitu.protocol.list.ChangeReader;
+import dev.insitu.protocol.list.ListCommands;
 import dev.insitu.protocol.message.Command;
 import dev.insitu.protocol.proto.ActionOutcome;
 import dev.insitu.protocol.proto.ActionOutcome.Result;
@@ -58,6 +59,9 @@ final class ActionCheck implements StateHandler {
     final Set<String> edited = new HashSet<>();
     final Set<String> expired = new HashSet<>();
 
+    /** The entries that it says it removes. */
+    final Set<String> leftOut = new HashSet<>();
+
     /** The removals that have found nothing to remove. */
     final Map<String, Long> unlistedMs = new HashMap<>();
 
@@ -77,8 +81,8 @@ final class ActionCheck implements StateHandler {
 
   private final Map<Place, Long> removedMs = new HashMap<>();
 
-  /** The puts that have left out an entry which expired while they were on their way. */
-  private final Map<Place, Long> perhapsRemovedMs = new HashMap<>();
+  /** All versions that this log has made of each list. */
+  private final Map<String, Set<ListVersion>> versions = new HashMap<>();
 
   private final Map<Place, Long> editedMs = new HashMap<>();
   private final Map<Place, List<Bar>> barsByPlace = new HashMap<>();
@@ -114,6 +118,9 @@ final class ActionCheck implements StateHandler {
   @Override
   public void onCommandWritten() {
     afterCommand.run();
+    for (ListHead head : log.lists().heads()) {
+      versions.computeIfAbsent(head.getName(), any -> new HashSet<>()).add(head.getVersion());
+    }
     lookAhead();
   }
 
@@ -134,6 +141,9 @@ final class ActionCheck implements StateHandler {
       if (put != null && put.id == piece.getRun()) {
         ChangeReader.all(piece.getChanges().toByteArray()).forEach(it -> put.file.add(it.text()));
         piece.getAnnotatedList().forEach(it -> put.expiries.put(it.getText(), endOf(it)));
+      } else if (put != null && ListCommands.leftOutRun(put.id) == piece.getRun()) {
+        ChangeReader.all(piece.getChanges().toByteArray())
+            .forEach(it -> put.leftOut.add(it.text()));
       }
     } else if (body.hasCommitListUpload()) {
       CommitListUpload commit = body.getCommitListUpload();
@@ -254,9 +264,11 @@ final class ActionCheck implements StateHandler {
       if (!put.edited.contains(entry)) {
         requireUntil(place, foundMs, owedMs, commit);
       }
-      if (put.listed.contains(entry) && !put.file.contains(entry)) {
-        (put.expired.contains(entry) ? perhapsRemovedMs : removedMs)
-            .merge(place, askedMs, Math::max);
+      // An expiry meanwhile may stand on either side of the upload, which says on which.
+      if (put.listed.contains(entry)
+          && !put.file.contains(entry)
+          && (!put.expired.contains(entry) || put.leftOut.contains(entry))) {
+        removedMs.merge(place, askedMs, Math::max);
       }
       owedUntilMs.computeIfPresent(place, (same, old) -> find(place).isEmpty() ? null : foundMs);
     }
@@ -290,6 +302,15 @@ final class ActionCheck implements StateHandler {
         };
   }
 
+  /**
+   * Whether the list takes no edits, and some site does hold a version that this log never made.
+   */
+  private boolean awaitsLostChanges(String list) {
+    return log.lists().holdersOfLostChanges(log.lists().head(list)).stream()
+        .map(site -> log.lists().heldBy(site, list))
+        .anyMatch(held -> !versions.getOrDefault(list, Set.of()).contains(held));
+  }
+
   private void judge(
       Command.Alert alert, Action action, Result result, Optional<ListEntry> before) {
     Place place = new Place(action.list(), alert.key());
@@ -318,16 +339,12 @@ final class ActionCheck implements StateHandler {
               beforeMs <= nowMs
                   && countSince(runningMax(added), nowMs - HOUR_MS) >= action.mostPerHour();
           case INVALID_KEY -> !isValid;
-          case REMOVED ->
-              isCleared || alert.endMs() < perhapsRemovedMs.getOrDefault(place, Time.MIN_TIME);
+          case REMOVED -> isCleared;
           case WITHDRAWN -> isWithdrawn;
           case RESTORED -> alert.endMs() < lossMs;
           case LIST_UNAVAILABLE ->
               lossMs > Time.MIN_TIME
-                  && (log.awaitsSiteSinceMs().isPresent()
-                      || !log.lists()
-                          .holdersOfLostChanges(log.lists().head(action.list()))
-                          .isEmpty());
+                  && (log.awaitsSiteSinceMs().isPresent() || awaitsLostChanges(action.list()));
           case LIST_FULL, UNRECOGNIZED -> false;
         };
     require(isRight, alert, "has the wrong result " + result);

@@ -60,11 +60,6 @@ final class Mediation {
   private final LongSupplier clock;
   private final long oldestMs;
   private final Map<Source, List<Row>> made = new HashMap<>();
-  private final Map<Source, Lateness> knownLatenesses = new HashMap<>();
-
-  /** A site that heard of a raise late had let the ids of all earlier events expire by then. */
-  private final Map<Source, Long> expiredBeforeMs = new HashMap<>();
-
   private final BitSet acknowledged = new BitSet();
   private int ids;
 
@@ -110,20 +105,6 @@ final class Mediation {
       deliveries.add(new Parcel(source, some, keys.get()));
     } while (random.nextInt(4) == 0);
     return deliveries;
-  }
-
-  /** The lateness that this member goes by. */
-  private Lateness latenessAt(Site member, Source source) {
-    Lateness own =
-        Schema.named(source.stream, member.catalog().streams())
-            .map(Schema::lateness)
-            .orElse(Lateness.USUAL);
-    Lateness before = knownLatenesses.putIfAbsent(source, own);
-    if (before != null && before.changedMs() < own.changedMs()) {
-      knownLatenesses.put(source, own);
-      expiredBeforeMs.merge(source, before.heldFromMs(clock.getAsLong()), Math::max);
-    }
-    return own;
   }
 
   private boolean isUnique(Source source) {
@@ -239,7 +220,10 @@ final class Mediation {
 
     /** The lines of the rows that the site has rightly refused for their age. */
     private Set<Long> refusedAsTooOld(Site member, Receipt.Saved receipt) {
-      Lateness lateness = latenessAt(member, source);
+      Lateness lateness =
+          Schema.named(source.stream, member.catalog().streams())
+              .map(Schema::lateness)
+              .orElse(Lateness.USUAL);
       return receipt.skipped().rejected().rows().stream()
           .filter(row -> !row.isConflict())
           .filter(row -> isTooOld(rows.get((int) row.line() - 1), lateness, receipt.savedAtMs()))
@@ -256,7 +240,7 @@ final class Mediation {
           acknowledged.get((int) row.id)
               && row.losses == history.lossesAt(source.site)
               && atMs < row.madeMs + leastMs - SPARE_MS;
-      long expiredMs = expiredBeforeMs.getOrDefault(source, Time.MIN_TIME);
+      long expiredMs = history.lateness().forgottenBeforeMs(source.stream, source.site, atMs);
       return !mustBeKnown
           && row.event.time()
               < Math.max(expiredMs, Math.min(fromMs, atMs - leastMs)) + Time.CLOCKS_DIFFER_MS;

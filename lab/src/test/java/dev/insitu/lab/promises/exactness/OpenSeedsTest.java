@@ -59,24 +59,20 @@ class OpenSeedsTest {
     assertThat(violationsBesideLateness(10_113_000_551_700_053L, true)).isEmpty();
   }
 
-  /** One of its alerts names two healthy sites, too. */
+  /**
+   * It is mended. A slow site kept a window from falling due while another was cut off. One of its
+   * alerts still names two healthy sites.
+   */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void thePendingListLeavesOutNoWindow() {
-    List<Violation> found = violationsBesideLateness(10_113_000_551_700_111L, true);
-
-    assertThat(found)
-        .allMatch(it -> it.kind() == Kind.UNHEARD || it.detail().startsWith("PendingPage"));
-    KnownBug.breaks(() -> assertThat(found).noneMatch(it -> it.kind() == Kind.STATUS));
+    assertThat(violationsBesideLateness(10_113_000_551_700_111L, true))
+        .allMatch(it -> it.kind() == Kind.UNHEARD);
   }
 
+  /** The checker had counted an alert's wait from an event that its site had lost since. */
   @Test
-  @ExpectedToFail(withExceptions = KnownBug.class)
   void noRuleSaysLiveWhileAnAlertWaitsForMinutes() {
-    List<Violation> found = violationsBesideLateness(1_023_000_551_710_061L, true);
-
-    assertThat(found).allMatch(it -> it.detail().startsWith("LagAnswer[rule=wide,"));
-    KnownBug.breaks(() -> assertThat(found).isEmpty());
+    assertThat(violationsBesideLateness(1_023_000_551_710_061L, true)).isEmpty();
   }
 
   private static List<Violation> violationsBesideLateness(long seed, boolean apart) {
