@@ -58,6 +58,11 @@ final class KeptReceipts {
     return keys.heldBytes();
   }
 
+  /** The slots take heap only where the pages do. */
+  long slotBytes() {
+    return slots.heldBytes();
+  }
+
   long shelvedBytes() {
     return (long) RECEIPT_BYTES * slots.size();
   }

@@ -179,6 +179,7 @@ public final class SavedIds {
   public long heldBytes() {
     return pages.heldBytes()
         + receipts.heldBytes()
+        + receipts.slotBytes()
         + byStream.values().stream().mapToLong(StreamIds::heldBytes).sum();
   }
 

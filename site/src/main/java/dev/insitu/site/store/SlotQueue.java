@@ -28,6 +28,13 @@ public final class SlotQueue {
     return size;
   }
 
+  /** What it takes of the heap, which is nothing if the pages lie outside. */
+  public long heldBytes() {
+    return chunks.isEmpty() || chunks.get(0).isDirect()
+        ? 0
+        : (long) Long.BYTES * chunks.get(0).capacity() * chunks.size();
+  }
+
   /** It takes one number for each field. */
   public void add(long... numbers) {
     if (first + size == chunks.size() * SLOTS_A_CHUNK) {
