@@ -57,18 +57,9 @@ public final class Latenesses {
     return namesOf(rule).stream().flatMap(it -> missedRaises(it, site, untilMs)).toList();
   }
 
-  /**
-   * If the site can have missed the stream's first raise, it has let the ids of the events before
-   * the instant returned expire. It keeps those of a stream that has been late.
-   */
-  public long forgottenBeforeMs(String stream, String site, long nowMs) {
-    List<Change> changes = changesOf(stream);
-    return missedRaises(stream, site, nowMs)
-        .filter(it -> changes.get(0).lateMs() == Time.LATEST_MS)
-        .filter(it -> it.atMs() == changes.get(1).atMs())
-        .mapToLong(MissedRaise::droppedBeforeMs)
-        .findFirst()
-        .orElse(Time.MIN_TIME);
+  /** By when the site has surely heard of a change. It needs only the faults so far. */
+  public long heardByMs(String site, long changedMs) {
+    return knownMs(changedMs, site::equals);
   }
 
   private Stream<MissedRaise> missedRaises(String stream, String site, long untilMs) {
@@ -78,7 +69,7 @@ public final class Latenesses {
         .mapToObj(
             i -> {
               long atMs = changes.get(i).atMs();
-              long heardMs = Math.min(untilMs, knownMs(atMs, site::equals));
+              long heardMs = Math.min(untilMs, heardByMs(site, atMs));
               return new MissedRaise(atMs, heardMs - changes.get(i - 1).lateMs());
             })
         .filter(it -> it.droppedBeforeMs() > it.atMs());

@@ -240,10 +240,24 @@ final class Mediation {
           acknowledged.get((int) row.id)
               && row.losses == history.lossesAt(source.site)
               && atMs < row.madeMs + leastMs - SPARE_MS;
-      long expiredMs = history.lateness().forgottenBeforeMs(source.stream, source.site, atMs);
+      long expiredMs = forgottenBeforeMs(lateness, atMs);
       return !mustBeKnown
           && row.event.time()
               < Math.max(expiredMs, Math.min(fromMs, atMs - leastMs)) + Time.CLOCKS_DIFFER_MS;
+    }
+
+    /**
+     * A site that can have missed the stream's first raise has let the ids of earlier events
+     * expire. It keeps those of a stream that has been late.
+     */
+    private long forgottenBeforeMs(Lateness lateness, long atMs) {
+      List<Lateness.Era> eras = lateness.eras();
+      if (eras.size() == 1 || eras.get(0).lateMs() > Lateness.USUAL_MS) {
+        return Time.MIN_TIME;
+      }
+      long raisedMs = eras.get(1).fromMs();
+      long heardMs = Math.min(atMs, history.lateness().heardByMs(source.site, raisedMs));
+      return heardMs - Lateness.USUAL_MS > raisedMs ? heardMs - Lateness.USUAL_MS : Time.MIN_TIME;
     }
 
     private List<Event> readBack(Site member, Receipt.Saved receipt) {

@@ -213,21 +213,21 @@ final class OldIds implements Heir {
       long endSeq = Math.min(untilSeq, batch.firstSeq() + batch.receipt().count());
       takeKey(batch, resumeSeq);
       if (batch.stream().equals(stream) && recent.hasIds(resumeSeq)) {
-        takeIds(batch, endSeq);
+        takeIds(endSeq);
       }
       resumeSeq = endSeq;
     }
     commit();
   }
 
-  private void takeIds(EventStore.Held batch, long endSeq) {
+  private void takeIds(long endSeq) {
     if (!declared.lateness().equals(Lateness.USUAL)) {
       events.forEachOriginal(resumeSeq, endSeq, this::take);
       return;
     }
     for (long seq = resumeSeq; seq < endSeq; seq++) {
       if (recent.marksOf(seq).isTimed(0)) {
-        knownFromMs = Math.max(knownFromMs, batch.agedFromMs() + Time.EARLIEST_MS);
+        knownFromMs = Math.max(knownFromMs, events.timeOf(seq) + 1);
       } else {
         take(events.original(seq), seq);
       }

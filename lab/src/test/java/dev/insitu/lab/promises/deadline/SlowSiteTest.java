@@ -100,7 +100,7 @@ class SlowSiteTest {
     stage.pass(2_000);
     stage.call("s1", 2, 0.9);
     stage.pass(1_000);
-    slowDown(4_000, 30_000);
+    fallBehind("s0", 3_000, 30_000);
     stage.pass(5_000);
     stage.cut("s2");
     stage.pass(3_800);
