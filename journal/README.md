@@ -80,7 +80,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [One record of what the sites have sent](one-record-of-what-was-sent.md), and [a warm or a cold successor](warm-or-cold-successor.md). Later, [a hot standby](hot-standby.md), [how it is copied](copying-a-standby.md), [holes in its feed](holes-in-the-feed.md), [what its first seeds found](seeds-of-the-standby.md), and [a removal that keeps the shards](warm-removal.md).
 
 **Finding bugs**
-- [The checks of the first fixes of 0.9.0](checks-of-the-first-fixes-of-0.9.0.md).
+- [The checks of the first fixes of 0.9.0](checks-of-the-first-fixes-of-0.9.0.md), [narrowing the checkers again](narrowing-the-checkers.md), and [five seeds that were open](five-open-seeds.md).
 - [The reference, the traffic and the checker](reference-and-checker.md).
 - [Changing a lateness during cuts of hours, in the ordeal](standstills-in-the-ordeal.md).
 - [Making the simulator fast](simulator-speed.md), and [making it show a takeover that collapses](simulated-takeovers.md).
@@ -141,6 +141,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A snapshot between two writes made a coordinator's log differ for good](premise-on-the-heap.md)
 - [An alert whose command threw was lost without a gap](alert-whose-command-throws.md)
 - [A site that had missed a raise of the lateness gave false alerts and silent misses](missed-raise-of-a-lateness.md)
+- [A retry without times was saved again after a missed raise](retry-without-times-after-a-missed-raise.md)
+- [`insitu events` left out archived events](events-of-a-key-lacked-archived-ones.md)
 - [Gaps where nothing was lost, and ids that stayed, after a lower lateness](dating-under-a-changed-lateness.md)
 - [A lateness below a rule's `SETTLE`, and restores of a lateness](lateness-below-a-settle.md)
 - [An alerted phone was clear in the spelling that it called with](key-under-coalesce.md)
@@ -630,6 +632,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A zone's name was misread](names-of-zones.md)
 - [A cut-off site refused all JSON lines after a new column](new-column-and-a-cut-off-sender.md)
 - [A followed file lost the values of a new column](new-column-in-a-followed-file.md)
+- [A file's new column was lost at a cut-off site](new-column-of-a-file-during-a-cut.md)
 - [One file's name stopped the sender](odd-file-names.md)
 - [Pipes were read twice](pipes-that-were-read-twice.md)
 - [The hour after the clocks went back was set aside](repeated-hour-in-a-followed-file.md)
@@ -639,7 +642,6 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [Zero bytes held up a followed file](zeros-in-a-followed-file.md)
 
 **Still wholly open**
-- [A file's new column is lost at a cut-off site](new-column-of-a-file-during-a-cut.md)
 - [Open bugs in which two histories look alike](losses-that-look-like-restarts.md)
 - [An alert counted on one that the log refused](refused-forerunner.md)
 - [Two gaps where nothing had expired](gaps-for-nothing.md)

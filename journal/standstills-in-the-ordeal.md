@@ -29,6 +29,8 @@ It had known neither outcome of a missed raise:
 ## What they found
 On the code of 0.8.0, seed 5000000000027 gives false alerts. On three builds since the fix, 85 seeds gave no false alert, no miss without a gap and no repeat that was saved. Thirteen had late alerts, which we did not trace.
 
+The last three have since been [traced](five-open-seeds.md), and the checker has been [narrowed](narrowing-the-checkers.md).
+
 | seed | what showed |
 | --- | --- |
 | 5000000000005, 037, 109 | Alerts named a healthy site. The fix itself had caused that, and they pass now. |
