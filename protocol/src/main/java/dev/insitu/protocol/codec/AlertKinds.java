@@ -108,7 +108,7 @@ final class AlertKinds {
     out.writeDouble(alert.probability());
     out.time(alert.asOfMs());
     out.time(alert.raisedAtMs());
-    out.writeList(alert.unheard(), out::name);
+    out.names(alert.unheard());
     Value key = new Value.Text(alert.key());
     out.writeList(alert.evidence(), exhibit -> writeExhibit(out, exhibit, key));
   }
@@ -218,7 +218,7 @@ final class AlertKinds {
     out.name(window.rule());
     out.writeKey(window.key());
     out.time(window.endMs());
-    out.writeList(window.waitingFor(), out::name);
+    out.names(window.waitingFor());
     if (!window.waitingFor().isEmpty()) {
       out.writeDouble(window.atLeast());
       out.writeBoolean(window.evaluating());

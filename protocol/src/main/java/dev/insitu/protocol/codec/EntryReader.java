@@ -24,7 +24,11 @@ final class EntryReader extends ByteReader {
   Event event(Value key) {
     long timeMs = time();
     String site = name();
-    List<Value> values = new ArrayList<>(readList(this::readValue));
+    int count = readCount();
+    List<Value> values = new ArrayList<>(count + 1);
+    for (int i = 0; i < count; i++) {
+      values.add(readValue());
+    }
     long keyColumn = readSignedLong();
     require(keyColumn <= values.size(), "the key's column is out of range");
     if (keyColumn >= 0) {
