@@ -78,7 +78,7 @@ public final class Keying {
   }
 
   /** Unlike an equal {@link #relevance}, this also rules out another version of the stream. */
-  boolean isSameAs(Keying other) {
+  public boolean isSameAs(Keying other) {
     return relevance.equals(other.relevance) && rows.equals(other.rows) && key.equals(other.key);
   }
 

@@ -4,6 +4,7 @@ import com.google.protobuf.ByteString;
 import dev.insitu.coordinator.dispatch.SiteStream;
 import dev.insitu.coordinator.liveness.ClusterView;
 import dev.insitu.coordinator.state.CopiedPage;
+import dev.insitu.coordinator.state.SiteId;
 import dev.insitu.coordinator.work.Workers;
 import dev.insitu.protocol.cluster.Shards;
 import dev.insitu.protocol.codec.ByteWriter;
@@ -15,7 +16,6 @@ import dev.insitu.protocol.proto.CopyMark;
 import dev.insitu.protocol.proto.CopyPiece;
 import dev.insitu.protocol.proto.CopyQuestion;
 import dev.insitu.protocol.proto.MessageBody;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -24,6 +24,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Answers the questions of a {@link ShardTaker}. It sends nothing unasked. */
 public final class ShardGiver {
@@ -134,23 +135,30 @@ public final class ShardGiver {
     return mark;
   }
 
-  /** Most sites announce the same. */
   private List<CopiedAllowance> allowances() {
-    Map<Statement.Allowance, List<Integer>> seats = new LinkedHashMap<>();
-    own.dispatcher()
-        .forEachAllowance(
-            (site, allowance) ->
-                seats.computeIfAbsent(allowance, unused -> new ArrayList<>()).add(site.seat()));
-    return seats.entrySet().stream()
-        .map(
-            alike -> {
-              ByteWriter out = new ByteWriter();
-              Plain.writeStatement(out, alike.getKey());
-              return CopiedAllowance.newBuilder()
-                  .setStatement(ByteString.copyFrom(out.toByteArray()))
-                  .addAllSeats(alike.getValue())
-                  .build();
-            })
-        .toList();
+    AlikeAllowances alike = new AlikeAllowances();
+    own.dispatcher().forEachAllowance(alike::add);
+    return alike.groups.values().stream().map(CopiedAllowance.Builder::build).toList();
+  }
+
+  /** Most sites announce the same. There may be 200,000 announcements, so a run is hashed once. */
+  private static final class AlikeAllowances {
+    final Map<Statement.Allowance, CopiedAllowance.Builder> groups = new LinkedHashMap<>();
+    private Statement.@Nullable Allowance last;
+    private CopiedAllowance.Builder lastGroup = CopiedAllowance.newBuilder();
+
+    void add(SiteId site, Statement.Allowance allowance) {
+      if (!allowance.equals(last)) {
+        last = allowance;
+        lastGroup = groups.computeIfAbsent(allowance, AlikeAllowances::groupOf);
+      }
+      lastGroup.addSeats(site.seat());
+    }
+
+    private static CopiedAllowance.Builder groupOf(Statement.Allowance allowance) {
+      ByteWriter out = new ByteWriter();
+      Plain.writeStatement(out, allowance);
+      return CopiedAllowance.newBuilder().setStatement(ByteString.copyFrom(out.toByteArray()));
+    }
   }
 }

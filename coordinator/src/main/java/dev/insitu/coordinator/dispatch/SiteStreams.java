@@ -151,7 +151,7 @@ public final class SiteStreams {
    * is.
    */
   public boolean keepsPace(SiteStream stream, IntFunction<String> gatewayOf) {
-    String gateway = gatewayOf.apply(all.indexOf(stream));
+    String gateway = gatewayOf.apply(positionOf(stream.site));
     int others = 0;
     for (int position = 0; position < all.size(); position++) {
       SiteStream other = all.get(position);

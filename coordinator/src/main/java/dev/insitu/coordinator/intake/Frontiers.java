@@ -20,11 +20,11 @@ import dev.insitu.protocol.message.Request;
 import dev.insitu.protocol.proto.ListHead;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -257,7 +257,7 @@ public final class Frontiers {
    */
   public void follow(Set<String> unreachable, Set<String> unheardByOwners, long nowMs) {
     boolean owner = isOwner();
-    Set<String> doubted = new TreeSet<>(streams.unheard());
+    Set<String> doubted = new LinkedHashSet<>(streams.unheard());
     doubted.addAll(unreachable);
     doubted.addAll(unheardByOwners);
     for (SiteStream stream : doubted.stream().map(byName::get).filter(Objects::nonNull).toList()) {

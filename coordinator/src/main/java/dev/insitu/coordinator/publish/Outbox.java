@@ -62,7 +62,7 @@ public final class Outbox {
   /** What one site has sent of one key at once. */
   public static final class Part {
     final int shard;
-    private final String key;
+    final String key;
     private final Keying keying;
     final SiteId site;
     final Block block;
@@ -73,7 +73,6 @@ public final class Outbox {
     private final long timeMs;
     private State state = State.WAITING;
     private boolean isReleased;
-    private @Nullable Boolean hasOtherKeys;
     private @Nullable CompletableFuture<Void> logged;
 
     /** A replay from the beat would bring it again. */
@@ -99,21 +98,6 @@ public final class Outbox {
 
     private long heldBytes() {
       return isReleased && state == State.WAITING ? heapBytes() : 0;
-    }
-
-    /** It spares working out the keys of all waiting events again for each alert. */
-    private boolean mayHaveOtherKeys(Keying asked) {
-      if (!asked.relevance.equals(keying.relevance)) {
-        return true;
-      }
-      if (hasOtherKeys == null) {
-        List<String> keys = new ArrayList<>();
-        keying.forEachKey(block, keys::add);
-        hasOtherKeys =
-            !keys.stream().allMatch(key::equals)
-                || block.marks().stream().anyMatch(Keying::isOfAnyKey);
-      }
-      return hasOtherKeys;
     }
   }
 
@@ -144,7 +128,7 @@ public final class Outbox {
   /** By key, and by site, the oldest first. Logged parts leave only from the front. */
   private final Map<String, Deque<Part>> byKey = new HashMap<>();
 
-  private final Map<String, Deque<Part>> bySite = new HashMap<>();
+  private final Map<String, PartsOfSite> bySite = new HashMap<>();
 
   // Both may also hold parts that have been taken out of their turn.
   private final List<Part> gathering = new ArrayList<>();
@@ -177,7 +161,7 @@ public final class Outbox {
     byShard.get(part.shard).unloggedByBeat.addTo(part.sinceBeat, 1);
     byKey.computeIfAbsent(part.key, unused -> new ArrayDeque<>(1)).add(part);
     gathering.add(part);
-    bySite.computeIfAbsent(part.site.name(), unused -> new ArrayDeque<>()).add(part);
+    bySite.computeIfAbsent(part.site.name(), unused -> new PartsOfSite()).add(part);
     bytes += part.bytes;
     bytesGathered += part.bytes;
     if (bytesGathered >= MOST_GATHERED_BYTES) {
@@ -271,10 +255,10 @@ public final class Outbox {
     long firstMs = alert.endMs() - rule.withinMs() + 1;
     List<Part> others = new ArrayList<>(0);
     for (String site : alert.unheard()) {
-      for (Part part : bySite.getOrDefault(site, new ArrayDeque<>(0))) {
+      PartsOfSite own = bySite.get(site);
+      for (Part part : own == null ? List.<Part>of() : own.mayTellOf(keying, alert.key())) {
         if (others.size() < MOST_OTHERS
             && part.state != State.LOGGED
-            && part.mayHaveOtherKeys(keying)
             && !part.key.equals(alert.key())
             && keying.isIn(part.block, alert.key(), firstMs, alert.endMs())) {
           others.add(part);
@@ -354,8 +338,7 @@ public final class Outbox {
 
   private void forget(Part logged) {
     bytes -= logged.bytes;
-    bySite.computeIfPresent(
-        logged.site.name(), (site, own) -> withoutLogged(own).isEmpty() ? null : own);
+    bySite.computeIfPresent(logged.site.name(), (site, own) -> own.dropLogged() ? null : own);
     Long2IntOpenHashMap unlogged = byShard.get(logged.shard).unloggedByBeat;
     if (unlogged.addTo(logged.sinceBeat, -1) == 1) {
       unlogged.remove(logged.sinceBeat);
@@ -363,7 +346,7 @@ public final class Outbox {
     byKey.computeIfPresent(logged.key, (key, own) -> withoutLogged(own).isEmpty() ? null : own);
   }
 
-  private static Deque<Part> withoutLogged(Deque<Part> parts) {
+  static Deque<Part> withoutLogged(Deque<Part> parts) {
     while (!parts.isEmpty() && parts.element().state == State.LOGGED) {
       parts.remove();
     }

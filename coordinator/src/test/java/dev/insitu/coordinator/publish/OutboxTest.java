@@ -14,7 +14,10 @@ import dev.insitu.protocol.message.PendingWindow;
 import dev.insitu.protocol.message.SentCommands.Block;
 import dev.insitu.rules.Rule;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -191,6 +194,32 @@ class OutboxTest {
     propose(passing, 7);
     proposer.poll();
     assertThat(last().commands()).containsExactly(sent("+1"), new Command.Fence(7), passing);
+  }
+
+  @Test
+  void anAlertFindsJustTheUnloggedPartsThatHaveItsKeyWhileABacklogComesAndGoes() {
+    Random random = new Random(1);
+    Map<Outbox.Part, String> tellsOf = new LinkedHashMap<>();
+    List<Outbox.Taken> inFlight = new ArrayList<>();
+    for (int step = 0; step < 3000; step++) {
+      String key = "+" + random.nextInt(20);
+      String other = "+" + random.nextInt(20);
+      Outbox.Part part = new Outbox.Part(0, key, KEYING, new SiteId(0, "s0"), sent(other), 3);
+      outbox.add(part);
+      tellsOf.put(part, other.equals(key) ? "" : other);
+      if (random.nextInt(3) == 0) {
+        inFlight.add(outbox.takeAll(List.of(Outbox.Shown.of(List.of("+" + random.nextInt(20))))));
+      }
+      if (inFlight.size() > 3) {
+        outbox.finish(inFlight.remove(random.nextInt(4)), random.nextInt(5) > 0);
+      }
+      tellsOf.keySet().removeIf(outbox::isLogged);
+
+      String asked = "+" + random.nextInt(20);
+      assertThat(outbox.shownBy(alert("each", asked, 5, "s0"), RULE).others())
+          .isEqualTo(
+              tellsOf.keySet().stream().filter(it -> tellsOf.get(it).equals(asked)).toList());
+    }
   }
 
   private void propose(Command.Alert alert, long readPosition) {
