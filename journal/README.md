@@ -75,6 +75,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [1,000 sites, 200 rules and a billion claims](a-thousand-sites.md): what grew with each.
 - [Winning back time for an alert](slack.md).
 - [One fault made alerts late after a stall](slack-after-a-stall.md) (open).
+- A large carrier's serial threads: [what an alert costs each](cost-of-an-alert.md), and [what a claim costs the control thread](claims-on-the-control-thread.md).
 - The collapse at full size: [what a statement costs](cost-of-a-statement.md), [loading at the speed of the lines](loading-at-the-speed-of-the-lines.md), [pacing a load](pacing-a-load.md), [rationed lookups](rationed-lookups.md), [a forecast of lookups that failed](forecast-of-lookups.md), [a key's newest windows](newest-windows-first.md), and [a slow coordinator that made more work for itself](slow-coordinator-makes-more-work.md).
 - [A sent event holds the windows of every rule](sent-events-hold-every-rule.md).
 - [One record of what the sites have sent](one-record-of-what-was-sent.md), and [a warm or a cold successor](warm-or-cold-successor.md). Later, [a hot standby](hot-standby.md), [how it is copied](copying-a-standby.md), [holes in its feed](holes-in-the-feed.md), [what its first seeds found](seeds-of-the-standby.md), and [a removal that keeps the shards](warm-removal.md).
