@@ -19,7 +19,7 @@ import dev.insitu.coordinator.recovery.RecoveryScheduler;
 import dev.insitu.coordinator.state.SiteIds;
 import dev.insitu.coordinator.supervisor.FilterPlanner;
 import dev.insitu.coordinator.supervisor.GapTracker;
-import dev.insitu.coordinator.supervisor.OverloadDetector;
+import dev.insitu.coordinator.supervisor.Governor;
 import dev.insitu.coordinator.work.MemoryBudget;
 import dev.insitu.coordinator.work.ShardEnvironment;
 import dev.insitu.coordinator.work.Workers;
@@ -132,7 +132,7 @@ final class ControlThread implements Workers, Network {
             new RecoveryScheduler(SELF, topology, log, streams, dispatcher, (site, scan) -> {}),
             new GapTracker(topology, log, proposer, streams),
             new FilterPlanner(sites, log, proposer),
-            new OverloadDetector(memory::bytes, topology, sites));
+            new Governor(topology, sites, memory::bytes, proposer, dispatcher));
     gateway =
         new SiteGateway(
             SELF,
