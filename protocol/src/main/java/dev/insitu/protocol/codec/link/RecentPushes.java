@@ -63,6 +63,7 @@ final class RecentPushes {
     Set<Subject> spokenOf = new HashSet<>();
     for (Statement statement :
         statements.stream().sorted(Comparator.comparingInt(Statement::lane)).toList()) {
+      Statement.OfKey ofKey = statement.ofKey();
       Push original = null;
       if (statement instanceof Push push && isPlain(push)) {
         original =
@@ -74,7 +75,7 @@ final class RecentPushes {
         } else {
           parts.repeats().add(new Repeat(original, push));
         }
-      } else if (statement instanceof Statement.OfKey ofKey) {
+      } else if (ofKey != null) {
         spokenOf.add(new Subject(ofKey.lane(), ofKey.key()));
       }
       if (original == null) {

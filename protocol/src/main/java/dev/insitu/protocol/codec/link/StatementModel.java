@@ -173,7 +173,8 @@ final class StatementModel extends BatchModel<Statement> {
 
   @Override
   @Nullable String keyOf(Statement statement) {
-    return statement instanceof Statement.OfKey ofKey ? ofKey.key() : null;
+    Statement.OfKey ofKey = statement.ofKey();
+    return ofKey == null ? null : ofKey.key();
   }
 
   @Override
