@@ -14,8 +14,8 @@ import java.util.TreeMap;
 
 /**
  * What each rule costs this coordinator, in units of a {@link WorkBudget}: its part of the shards'
- * work, each site that it pulls, and each statement that it causes. A lane's rules share the
- * statements that name none of them.
+ * work, each site that it pulls, and each statement that it causes. A statement that names no
+ * rule mostly stays when one is held, so a lane's rules share only a small part of its cost.
  */
 final class RuleCosts {
   /** To decode a statement, route it, apply it and weigh its key. */
@@ -23,6 +23,8 @@ final class RuleCosts {
 
   /** To route and code one site's pull. Its answer is a statement. */
   private static final long UNITS_PER_PULL = 3_000;
+
+  private static final double SHARED_PART = 0.1;
 
   private final Long2LongOpenHashMap byMember = new Long2LongOpenHashMap();
   private Map<String, Long> workBefore = Map.of();
@@ -53,7 +55,7 @@ final class RuleCosts {
     shards.forEach(it -> it.workByRule().forEach((name, own) -> work.merge(name, own, Long::sum)));
     Map<String, Double> recent = new TreeMap<>();
     for (Lane lane : lanes) {
-      double shared = byMember.get(idOf(lane.id(), Statement.ALL_RULES));
+      double shared = SHARED_PART * byMember.get(idOf(lane.id(), Statement.ALL_RULES));
       for (LaneRule rule : lane.members()) {
         double own = byMember.get(idOf(lane.id(), rule.id())) + shared / lane.members().size();
         recent.merge(rule.rule().name(), own, Double::sum);
