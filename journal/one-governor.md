@@ -30,6 +30,13 @@ These are from `OverloadTest`: eight simulated sites, five old rules, and coordi
 - **Holding a rule whenever the queue was long.** With one rule, or after a burst that had ended, a hold helped nobody, and put the matches of a returning site behind a paced rescan. Tests of the pending list and of statuses showed it. So the last rule that runs is spared, and so are all while only a trickle of statements comes.
 - **We took the capacity for a constant.** The same coordinators bore about 130 matches a second while the sites had allowances, since each pull went to all eight, and about 900 without. A lagging rule could not withdraw its allowance, so the hold kept the cause in place. Now it can.
 
+On the rig, with 200 sites, 200 rules and one core for 35,000 calls a second, two more things failed:
+
+- **Pausing a rule only at the sites.** Other rules' statements kept opening its keys, and its unanswered pulls were repeated: 28,000 requests a second. The delay stayed, so 65 rules were held, the main one among them. Now the shards leave a held rule's keys alone too. The same run had 5,000 to 7,000 requests a second, and 23 rules lagged.
+- **Sharing out the claims that all rules share.** Under 24 rules they were most of each rule's cost, and put the main rule fourth, although holding it would spare none. They now count a tenth, and a rule with under 1% of all work is spared for 30 s.
+
+No batch was refused in either run, but neither had its alerts on time. Claims alone took most of that core, and the sites lagged by up to 1.6 s for want of cores. Under 24 rules, 300 sites and 23,000 calls a second, nothing was held and every promise held.
+
 ## Measured
 On real processes, one run each:
 

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -492,6 +493,19 @@ public final class ShardDispatcher {
                     topology.beatOf(nowMs),
                     fromMs -> topology.beatOf(fromMs) > leftBeat,
                     isOwner));
+  }
+
+  /** While a rule is held, the shards neither evaluate its backlog nor pull for it. */
+  public void setHeld(Predicate<LaneRule> isHeld) {
+    for (LaneEntry entry : lanes.values()) {
+      for (LaneRule rule : entry.lane.members()) {
+        boolean held = isHeld.test(rule);
+        if (held != entry.allowances.isHeld(rule.id())) {
+          entry.allowances = entry.allowances.withHeld(entry.lane, rule, held);
+          onChanged();
+        }
+      }
+    }
   }
 
   /** It lasts until the site has caught up with the rule. */

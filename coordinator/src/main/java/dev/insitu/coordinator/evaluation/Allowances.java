@@ -91,7 +91,8 @@ public final class Allowances {
     }
   }
 
-  private record OfRule(Levels levels, Watermarks watermarks, Map<SiteId, Long> keptFromMs) {}
+  private record OfRule(
+      Levels levels, Watermarks watermarks, Map<SiteId, Long> keptFromMs, boolean isHeld) {}
 
   private final Roster roster;
   private final OfRule none;
@@ -106,7 +107,8 @@ public final class Allowances {
         new OfRule(
             new Levels(new BySeat<>(sites.seats()), 0, 0),
             new Watermarks(new BySeat<>(sites.seats()), 0, 0),
-            Map.of()),
+            Map.of(),
+            false),
         new Int2ObjectOpenHashMap<>(0),
         new Int2ObjectOpenHashMap<>(0));
   }
@@ -143,7 +145,8 @@ public final class Allowances {
     long number = before.levels().announcements + 1;
     Levels.Announced announced = new Levels.Announced(site, allowance, number);
     Levels levels = new Levels(before.levels().bySite.with(site, announced), number, part);
-    return with(lane, rule, new OfRule(levels, before.watermarks(), before.keptFromMs()));
+    return with(
+        lane, rule, new OfRule(levels, before.watermarks(), before.keptFromMs(), before.isHeld()));
   }
 
   public RuleWatermark watermarkOf(LaneRule rule, SiteId site) {
@@ -173,7 +176,8 @@ public final class Allowances {
             before.watermarks().pushRate
                 + watermark.pushRate()
                 - watermarkOf(rule, site).pushRate());
-    return with(lane, rule, new OfRule(before.levels(), watermarks, before.keptFromMs()));
+    return with(
+        lane, rule, new OfRule(before.levels(), watermarks, before.keptFromMs(), before.isHeld()));
   }
 
   /**
@@ -188,7 +192,19 @@ public final class Allowances {
     OfRule before = of(rule);
     Map<SiteId, Long> kept = new LinkedHashMap<>(before.keptFromMs());
     kept.put(site, fromMs);
-    return with(lane, rule, new OfRule(before.levels(), before.watermarks(), kept));
+    return with(
+        lane, rule, new OfRule(before.levels(), before.watermarks(), kept, before.isHeld()));
+  }
+
+  /** Whether this owner is overloaded, and leaves the rule's backlog alone for now. */
+  public boolean isHeld(int rule) {
+    return byRule.getOrDefault(rule, none).isHeld();
+  }
+
+  public Allowances withHeld(Lane lane, LaneRule rule, boolean isHeld) {
+    OfRule before = of(rule);
+    return with(
+        lane, rule, new OfRule(before.levels(), before.watermarks(), before.keptFromMs(), isHeld));
   }
 
   /** The sites whose backlog for the rule holds up only the matches that need them. */

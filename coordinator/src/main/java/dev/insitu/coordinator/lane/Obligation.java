@@ -203,7 +203,9 @@ public final class Obligation {
   }
 
   public boolean mayRunAs(WorkClass turn, EvaluationContext context) {
-    return highestClass(context).compareTo(turn) <= 0;
+    WorkClass highest = highestClass(context);
+    return highest == WorkClass.LIVE
+        || (highest.compareTo(turn) <= 0 && !context.allowances().isHeld(rule));
   }
 
   public boolean hasUrgentPull() {

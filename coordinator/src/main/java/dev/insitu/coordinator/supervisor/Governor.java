@@ -48,6 +48,9 @@ public final class Governor {
   private static final long IN_A_FLOOD_MS = 10_000;
   private static final long IN_A_LOAD_MS = 20_000;
 
+  /** To hold a cheap rule gains little, so that waits until nothing else has helped. */
+  private static final long FOR_A_CHEAP_RULE_MS = 30_000;
+
   /** What the log's full queue counts as, and the keys of a burst may wait without counting. */
   private static final long LONG_WAIT_MS = Timeouts.ALERT_DEADLINE_MS / 2;
 
@@ -125,6 +128,7 @@ public final class Governor {
     delay.note(0);
     delay.endRound(0, nowMs);
     costs.endRound(List.of(), shards.stats());
+    shards.setHeld(rule -> false);
     loadingMs = nowMs;
   }
 
@@ -171,6 +175,9 @@ public final class Governor {
       }
     }
 
+    // Other rules' statements keep opening a held rule's keys. Only evaluating frees their memory.
+    shards.setHeld(rule -> !strain.isShortOfMemory() && standsStill(rule.rule().name()));
+
     BacklogBrake brake = new BacklogBrake(strain, stats);
     double half = byRule.values().stream().mapToDouble(Double::doubleValue).sum() / 2;
     for (EvaluationContext lane : lanes) {
@@ -204,6 +211,7 @@ public final class Governor {
           boolean isNew = own.stream().allMatch(it -> it.mayLag(nowMs) || it.untilMs() <= nowMs);
           boolean waits =
               own.stream().anyMatch(LaneRule::isPreparing) && delay.lastedMs() <= IN_A_LOAD_MS;
+          waits |= costs.isCheap(name) && delay.lastedMs() <= FOR_A_CHEAP_RULE_MS;
           rules.add(
               new RuleHolds.Candidate(
                   name,
@@ -213,6 +221,13 @@ public final class Governor {
                   isNew ? mayHoldNew : mayHoldAny && !waits));
         });
     return rules;
+  }
+
+  /**
+   * A costly one that was held catches up ever faster. A pause halves its pace before that harms.
+   */
+  private boolean standsStill(String rule) {
+    return holds.isHeld(rule) || (holds.isOnTrial(rule) && delay.isFull() && !costs.isCheap(rule));
   }
 
   private void steer(
@@ -227,11 +242,9 @@ public final class Governor {
     boolean lacksRoom =
         (proposer.isFull(name) || fillsMemory)
             && (lags || (isInForce && rule.mayLag(lane.nowMs())));
-    // One that was held catches up ever faster, and a pause halves its pace before that does harm.
-    lacksRoom |= lags && holds.isOnTrial(name) && delay.isFull();
     if (lags && brake.needsWatermark(lane, rule) && !proposer.isFull(name)) {
       pause(lane, rule, BacklogBrake.sitesAhead(lane, rule), false, pause);
-    } else if (lacksRoom || (holds.isHeld(name) && (lags || isInForce))) {
+    } else if (lacksRoom || (lags ? standsStill(name) : isInForce && holds.isHeld(name))) {
       pause(lane, rule, lane.covered().stream(), false, pause);
     } else if (lags) {
       pause(lane, rule, brake.backlogsToPause(lane, rule), true, pause);

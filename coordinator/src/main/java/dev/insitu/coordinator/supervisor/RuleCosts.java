@@ -14,8 +14,8 @@ import java.util.TreeMap;
 
 /**
  * What each rule costs this coordinator, in units of a {@link WorkBudget}: its part of the shards'
- * work, each site that it pulls, and each statement that it causes. A statement that names no
- * rule mostly stays when one is held, so a lane's rules share only a small part of its cost.
+ * work, each site that it pulls, and each statement that it causes. A statement that names no rule
+ * mostly stays when one is held, so a lane's rules share only a small part of its cost.
  */
 final class RuleCosts {
   /** To decode a statement, route it, apply it and weigh its key. */
@@ -29,6 +29,8 @@ final class RuleCosts {
   private final Long2LongOpenHashMap byMember = new Long2LongOpenHashMap();
   private Map<String, Long> workBefore = Map.of();
   private Map<String, Double> costs = Map.of();
+  private double uncharged;
+  private double total;
   private long traffic;
   private double mostTraffic;
 
@@ -49,6 +51,11 @@ final class RuleCosts {
     return traffic > mostTraffic / 10;
   }
 
+  /** Whether the rule has under a hundredth of all work, that which no rule pays for included. */
+  boolean isCheap(String rule) {
+    return 100 * costs.getOrDefault(rule, 0.0) < total;
+  }
+
   /** Returns the costs by the names of the rules. Each earlier round counts half as much. */
   Map<String, Double> endRound(List<Lane> lanes, List<ShardStats> shards) {
     Map<String, Long> work = new HashMap<>();
@@ -66,6 +73,10 @@ final class RuleCosts {
             own
                 + Math.max(0, work.getOrDefault(name, 0L) - workBefore.getOrDefault(name, 0L))
                 + costs.getOrDefault(name, 0.0) / 2);
+    double ofNoRule =
+        lanes.stream().mapToDouble(it -> byMember.get(idOf(it.id(), Statement.ALL_RULES))).sum();
+    uncharged = (1 - SHARED_PART) * ofNoRule + uncharged / 2;
+    total = uncharged + recent.values().stream().mapToDouble(Double::doubleValue).sum();
     traffic = byMember.values().longStream().sum();
     mostTraffic = Math.max(traffic, 0.9 * mostTraffic);
     byMember.clear();

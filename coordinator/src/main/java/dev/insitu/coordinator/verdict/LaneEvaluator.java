@@ -99,7 +99,7 @@ public final class LaneEvaluator {
 
     this.workByRule = workByRule;
     this.rules = new RuleEvaluator(this, environment, shard, workByRule);
-    this.mayWorkOff = rules::hasRoomForAlerts;
+    this.mayWorkOff = id -> !state.context().allowances().isHeld(id) && rules.hasRoomForAlerts(id);
     this.deletedRules = new DeletedRuleGaps(state, environment);
     this.audit = new WindowAudit(state, environment);
     this.wakeups = new Wakeups(state);

@@ -231,6 +231,22 @@ class SharedWorkersTest implements Workers {
     assertThat(pauses).hasSize(waiting == KEYS ? 1 : 0);
   }
 
+  @Test
+  void theKeysOfARuleThatIsHeldGetNoTurnUntilItIsLetGo() {
+    announce(S1, BROAD, new RuleWatermark(beat - 10, 50, 0));
+    dispatcher.setHeld(rule -> rule.id() == BROAD);
+    call(KEYS, 1, beat);
+    closeBeat();
+    run(true);
+    assertThat(postponed().get("broad").queuedKeys()).isEqualTo(KEYS);
+
+    dispatcher.setHeld(rule -> false);
+    closeBeat();
+    run(true);
+
+    assertThat(postponed().getOrDefault("broad", OwedWork.NONE).queuedKeys()).isZero();
+  }
+
   /** Returns the id of the rule, which all sites have opened. */
   @Test
   void allowancesThatRiseOneAfterAnotherCauseOnePassInABeat() {
