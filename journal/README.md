@@ -22,7 +22,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Who is warm, and who is promoted](who-is-warm.md): one rule for failures and planned work, and what Spin found. [The last second of a promotion](the-last-second.md): its phases, and the waits that went. [Staying warm](staying-warm.md) when members come, go or pause, [why one promotion led to the next](flapping.md), [a voter that catches up](voter-that-catches-up.md), and [a log that is short of cores](a-log-short-of-cores.md).
 - [The encoding](wire-encoding.md) and [the links](links.md) under it.
 - [A fair `central`](one-event-one-record.md), late events, and the workloads that we compare on.
-- [Beats as datagrams](datagram-beats.md), [where a storm's wire bytes go](wire-bytes-of-a-storm.md), [what a push and a request take](keys-that-are-pushed-again.md), and [the bytes between locations](bytes-between-locations.md). With a standby: [naming the pushes that it is fed](naming-relayed-pushes.md), [sparing the third location](sparing-the-third-location.md), [what still crossed twice](saying-it-once.md), and [a smaller copy](a-smaller-copy.md). [The costs of earlier builds](earlier-costs.md).
+- [Beats as datagrams](datagram-beats.md), [where a storm's wire bytes go](wire-bytes-of-a-storm.md), [what a push and a request take](keys-that-are-pushed-again.md), and [the bytes between locations](bytes-between-locations.md). With a standby: [naming the pushes that it is fed](naming-relayed-pushes.md), [sparing the third location](sparing-the-third-location.md), [what still crossed twice](saying-it-once.md), and [a smaller copy](a-smaller-copy.md). [How near the bytes are to their floor](the-floor-of-the-bytes.md). [The costs of earlier builds](earlier-costs.md).
 - [Accepting a loss](accepting-a-loss.md): what happens when most of a site's disks are gone.
 - [Who votes in the alert log](alert-log-voters.md).
 - [The baseline](baseline.md), and [the comparison with Flink](comparison.md).

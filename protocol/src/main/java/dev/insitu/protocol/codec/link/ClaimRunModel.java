@@ -18,8 +18,8 @@ import java.util.TreeMap;
 
 /**
  * Codes <em>runs</em> of claims that differ only in their keys: their fields once, and then their
- * numbers in order. Most of what sites say is such first claims, and this takes about half of the
- * time that they would take one by one.
+ * numbers in order. Most of what sites say is such first claims, and this takes about two thirds of
+ * the time that they would take one by one.
  */
 final class ClaimRunModel {
   /** Fewer would not make up for the fields of their run. */
