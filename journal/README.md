@@ -7,6 +7,7 @@ One file for each key decision: the problem, the options with their numbers, and
 - [Who holds the slack](who-holds-the-slack.md): allowances, claims, storms, and giving up. Later, [tightening and wide claims](tightening-and-wide-claims.md), [needs before shares](needs-before-shares.md), [tightening unasked](tightening-unasked.md), and [storms under several rules](storms-under-several-rules.md), which also has late events and dear rules.
 - [Bytes for whole rulebooks](whole-rulebooks.md): ceilings for each rule, under claims that all share.
 - [200 rules at one site](many-rules.md), on real processes.
+- [A site's cost under many rules](a-sites-cost-under-many-rules.md), when most keys are new.
 - [A crowd's keys under many rules](keys-of-a-crowd.md): popular numbers, call centres, and slow sites.
 - [Hot keys](hot-keys.md), and [a key that floods](flooding-keys.md).
 - [The stall that was no change of lane](changing-lanes.md).
