@@ -19,9 +19,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.LongPredicate;
+import org.jspecify.annotations.Nullable;
 
 /** A compiled lane, the sites that it covers, and what each has announced for its rules. */
 final class LaneEntry {
+  private record Uneven(Lane lane, Allowances allowances, List<LaneRule> rules) {}
+
   /**
    * By rule, when each site that is left out came back from the absence in which it missed the
    * rule.
@@ -36,6 +39,8 @@ final class LaneEntry {
   final List<SiteId> covered;
   Lane lane;
   Allowances allowances;
+
+  private @Nullable Uneven uneven;
 
   LaneEntry(Lane lane, SiteIds sites, Roster roster) {
     this.lane = lane;
@@ -108,14 +113,29 @@ final class LaneEntry {
 
   /** The last beat whose events the site's ceilings cover, for each live rule. */
   long checkedBeat(SiteStream stream) {
-    return lane.members().stream()
-        .filter(rule -> !rule.isPreparing())
-        .mapToLong(
-            rule ->
-                allowances.of(rule, stream.site) == null
-                    ? Long.MIN_VALUE
-                    : allowances.watermarkOf(rule, stream.site).beat())
-        .reduce(stream.closedBeat, Math::min);
+    long beat = stream.closedBeat;
+    for (LaneRule rule : unevenRules()) {
+      boolean isOpen = allowances.of(rule, stream.site) != null;
+      beat =
+          Math.min(
+              beat, isOpen ? allowances.watermarkOf(rule, stream.site).beat() : Long.MIN_VALUE);
+    }
+    return beat;
+  }
+
+  /** The live rules that some site lags with or has yet to open. Of hundreds, those are a few. */
+  @SuppressWarnings("ReferenceEquality") // Both are replaced when they change.
+  private List<LaneRule> unevenRules() {
+    if (uneven == null || uneven.lane() != lane || uneven.allowances() != allowances) {
+      List<LaneRule> rules =
+          lane.members().stream()
+              .filter(rule -> !rule.isPreparing())
+              .filter(
+                  rule -> allowances.opened(rule) < covered.size() || allowances.lagsAnywhere(rule))
+              .toList();
+      uneven = new Uneven(lane, allowances, rules);
+    }
+    return uneven.rules();
   }
 
   /** Takes all of an announcement but its level. Returns whether the site has just caught up. */

@@ -309,7 +309,8 @@ public final class Allowances {
         });
   }
 
-  int opened(LaneRule rule) {
+  /** How many sites have announced an allowance for the rule. */
+  public int opened(LaneRule rule) {
     return of(rule).levels().bySite.size();
   }
 

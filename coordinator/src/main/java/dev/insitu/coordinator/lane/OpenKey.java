@@ -96,7 +96,10 @@ public final class OpenKey {
    */
   public @Nullable Span recheck;
 
-  long recheckSinceMs;
+  /** The ids of the only rules that those are open under, or null for all. */
+  private @Nullable BitSet recheckRules;
+
+  private long recheckSinceMs;
 
   /**
    * The ends that have fallen due under SETTLE since it was opened. Events are known to make
@@ -244,15 +247,32 @@ public final class OpenKey {
     origin = origin == Origin.SHORT_REPORT ? Origin.BULK : origin;
   }
 
-  /** Adds {@link #fresh} ends under some rules, or under all if those are null. */
-  void addFresh(Span ends, @Nullable List<LaneRule> rules) {
-    BitSet ids = rules == null ? null : fresh == null ? new BitSet() : freshRules();
+  /** Adds {@link #fresh} ends under the rules with these ids, or under all if those are null. */
+  void addFresh(Span ends, @Nullable BitSet rules) {
+    BitSet ids = fresh == null ? rules : union(freshRules(), rules);
     fresh = new Span(ends.firstMs(), ends.lastMs()).hull(fresh);
-    freshUnder = null;
-    if (rules != null && ids != null) {
-      rules.forEach(rule -> ids.set(rule.id()));
-      freshUnder = new FreshUnder(fresh, ids);
+    freshUnder = ids == null ? null : new FreshUnder(fresh, ids);
+  }
+
+  /** The same for ends to {@link #recheck}. */
+  void addRecheck(Span ends, @Nullable BitSet rules, long nowMs) {
+    recheckSinceMs = recheck == null ? nowMs : recheckSinceMs;
+    recheckRules = recheck == null ? rules : union(recheckRules, rules);
+    recheck = ends.hull(recheck);
+  }
+
+  private static @Nullable BitSet union(@Nullable BitSet some, @Nullable BitSet others) {
+    if (some == null || others == null) {
+      return null;
     }
+    BitSet both = (BitSet) some.clone();
+    both.or(others);
+    return both;
+  }
+
+  /** Whether the ends to {@link #recheck}, if there are any, are open under this rule. */
+  public boolean rechecksUnder(LaneRule rule) {
+    return recheckRules == null || recheckRules.get(rule.id());
   }
 
   /** Whether the {@link #fresh} ends, if there are any, are open under this rule. */
@@ -367,7 +387,7 @@ public final class OpenKey {
             && any(this::isAboutToDecide)) {
       return false;
     }
-    fresh = recheck.hull(fresh);
+    addFresh(recheck, recheckRules);
     recheck = null;
     return true;
   }

@@ -10,6 +10,7 @@ import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Span;
 import dev.insitu.protocol.clock.Time;
 import dev.insitu.protocol.message.Statement;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,16 +85,19 @@ public final class OpenKeys {
     OpenKey key = open(own.get(0).key(), OpenKey.Origin.REPLAY);
     key.sinceBeat = Math.min(key.sinceBeat, from.sinceBeat());
     key.hasStatements = true;
-    List<LaneRule> only = rules.size() < lane.lane().members().size() ? rules : null;
+    BitSet only = rules.size() < lane.lane().members().size() ? idsOf(rules) : null;
     own.forEach(statement -> onStatement(key, from, statement, only));
     wake(key);
   }
 
+  private static BitSet idsOf(List<LaneRule> rules) {
+    BitSet ids = new BitSet();
+    rules.forEach(rule -> ids.set(rule.id()));
+    return ids;
+  }
+
   private void onStatement(
-      OpenKey key,
-      ShardBatch.Statements from,
-      Statement.OfKey statement,
-      @Nullable List<LaneRule> only) {
+      OpenKey key, ShardBatch.Statements from, Statement.OfKey statement, @Nullable BitSet only) {
     ShardBatch.Kind kind = from.kind();
     if (statement instanceof Statement.Resend resend) {
       addFresh(key, Span.from(resend.changedFromMs()));
@@ -133,16 +137,12 @@ public final class OpenKeys {
   }
 
   private void addNews(
-      OpenKey key,
-      ShardBatch.Statements from,
-      Statement.OfKey statement,
-      @Nullable List<LaneRule> only) {
+      OpenKey key, ShardBatch.Statements from, Statement.OfKey statement, @Nullable BitSet only) {
     Span ends = lane.endsOf(statement);
     if (statement instanceof Statement.Push
         && from.kind() == ShardBatch.Kind.ANSWERS
         && key.isWaiting()) {
-      key.recheckSinceMs = key.recheck == null ? lane.context().nowMs() : key.recheckSinceMs;
-      key.recheck = ends.hull(key.recheck);
+      key.addRecheck(ends, only, lane.context().nowMs());
       key.noteOpened(ends);
     } else {
       addFresh(key, ends, only);
@@ -231,7 +231,7 @@ public final class OpenKeys {
     addFresh(key, ends, null);
   }
 
-  private static void addFresh(OpenKey key, Span ends, @Nullable List<LaneRule> only) {
+  private static void addFresh(OpenKey key, Span ends, @Nullable BitSet only) {
     if (ends.firstMs() < Time.MAX_TIME) {
       key.addFresh(ends, only);
       key.news = ends.hull(key.news);

@@ -484,6 +484,7 @@ final class ShardProcessor {
       revisions.forEach(Revisions::wake);
     }
     earnExpiry();
+    lanes.values().forEach(lane -> lane.store().tick());
     lanes.values().forEach(lane -> lane.leftovers().evictSome());
     lanes.values().forEach(lane -> lane.unheardEvents().tick(lane.context()));
     evaluators.values().forEach(LaneEvaluator::tick);

@@ -2,6 +2,7 @@ package dev.insitu.coordinator.state;
 
 import dev.insitu.protocol.catalog.LaneRule;
 import dev.insitu.protocol.clock.Time;
+import dev.insitu.protocol.message.Projection;
 import dev.insitu.rules.Event;
 import dev.insitu.rules.Filter;
 import dev.insitu.rules.WorkBudget;
@@ -20,7 +21,8 @@ final class Distance {
   private static final int HEADROOM_BYTES = 256;
   private static final int HEADROOM_BYTES_PER_EVENT = 16;
 
-  final int rule;
+  /** What its rule reads. */
+  private final Projection columns;
 
   /** It counts no event before this instant. */
   final long fromMs;
@@ -41,14 +43,14 @@ final class Distance {
   /** The time of its first event, for as long as the key's events have not changed. */
   private long unchangedUntilMs = Time.MIN_TIME;
 
-  private Distance(int rule, long fromMs) {
-    this.rule = rule;
+  private Distance(Projection columns, long fromMs) {
+    this.columns = columns;
     this.fromMs = fromMs;
   }
 
   static Distance of(
       LaneRule rule, long fromMs, List<PushedEvent> events, double unseenPart, WorkBudget work) {
-    Distance distance = new Distance(rule.id(), fromMs);
+    Distance distance = new Distance(rule.columns(), fromMs);
     List<Event> known = new ArrayList<>(events.size());
     for (PushedEvent pushed : events) {
       if (pushed.countsFor(rule, work)) {
@@ -71,8 +73,10 @@ final class Distance {
 
   /** Returns how many events wait to be counted. */
   int add(PushedEvent pushed) {
-    unchangedUntilMs = Time.MIN_TIME;
-    uncounted.add(pushed);
+    if (pushed.columns().covers(columns)) {
+      unchangedUntilMs = Time.MIN_TIME;
+      uncounted.add(pushed);
+    }
     return uncounted.size();
   }
 

@@ -10,6 +10,7 @@ import dev.insitu.protocol.message.Projection;
 import dev.insitu.protocol.message.Statement;
 import dev.insitu.rules.PagedList;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMaps;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -173,8 +174,8 @@ public final class KeyState {
   /** None of its events was saved after this beat. */
   long lastBeat;
 
-  /** At most one for each rule. They are not packed. */
-  final List<Distance> distances = new ArrayList<>(0);
+  /** By the id of the rule. They are not packed. */
+  private Int2ObjectMap<Distance> distances = Int2ObjectMaps.emptyMap();
 
   /** Null unless the key has had too many events for the heap. */
   private @Nullable PagedEvents pages;
@@ -259,6 +260,25 @@ public final class KeyState {
       index.put(parties.get(next).site.seat(), parties.get(next));
     }
     return index.get(site.seat());
+  }
+
+  @Nullable Distance distance(int rule) {
+    return distances.get(rule);
+  }
+
+  void keep(int rule, Distance distance) {
+    distances = distances.isEmpty() ? new Int2ObjectOpenHashMap<>(2) : distances;
+    distances.put(rule, distance);
+    onChange.run();
+  }
+
+  /** Under how many rules its sites have terms of their own, added up. */
+  int ownTerms() {
+    int count = 0;
+    for (int i = 0; i < parties.size(); i++) {
+      count += parties.get(i).terms.own().size();
+    }
+    return count;
   }
 
   public @Nullable Digest digest() {
@@ -412,7 +432,7 @@ public final class KeyState {
       units += party.unitsOfTerms();
     }
     long bytes = units * KeyStateStore.OBJECT_BYTES + (digest == null ? 0 : digest.heapBytes());
-    for (Distance distance : distances) {
+    for (Distance distance : distances.values()) {
       bytes += distance.heapBytes();
     }
     return bytes;
@@ -452,7 +472,9 @@ public final class KeyState {
 
   private void onShrunk() {
     // They would stay true, but hold on to events.
-    distances.removeIf(Distance::onShrunk);
+    if (!distances.isEmpty()) {
+      distances.values().removeIf(Distance::onShrunk);
+    }
     heaviest = null;
     onCeiling(Statement.ALL_RULES);
     onChange.run();
@@ -498,7 +520,7 @@ public final class KeyState {
       unpackFrom(push.timeMs());
       lastBeat = Math.max(lastBeat, push.savedBeat());
       if (!distances.isEmpty()) {
-        distances.removeIf(distance -> distance.add(pushed) > KeyWeigher.MOST_EVENTS);
+        distances.values().removeIf(distance -> distance.add(pushed) > KeyWeigher.MOST_EVENTS);
       }
       boolean replaces = push.replaces() != null && replace(lane, pushed, push.replaces());
       if (!replaces) {

@@ -7,8 +7,10 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Queue;
 import java.util.Set;
@@ -26,6 +28,14 @@ public final class KeyStateStore {
    * A key with more events and sites than this stays an object, as packing it would take too long.
    */
   private static final int MOST_PACKED = 256;
+
+  /** A smaller one with so many events or rules' terms stays an object while it is busy. */
+  private static final int LEAST_WARM = 32;
+
+  private static final int MOST_WARM_KEYS = 1_024;
+
+  /** It is packed after so many calls of {@link #tick} without a use. */
+  private static final int WARM_TICKS = 20;
 
   /** About what an event or a party takes as objects. */
   public static final int OBJECT_BYTES = 256;
@@ -72,6 +82,11 @@ public final class KeyStateStore {
   /** Those of the objects that are closed, and too large to pack. */
   private final Set<KeyState> idle = new LinkedHashSet<>();
 
+  /** Those that are closed and busy, with the tick of their last use. The oldest comes first. */
+  private final Map<KeyState, Long> warm = new LinkedHashMap<>();
+
+  private long ticks;
+
   private final SpilledKeys spilled;
   private final ArrayDeque<KeyName> prefetched = new ArrayDeque<>();
   private int nextSpilledPart;
@@ -114,6 +129,7 @@ public final class KeyStateStore {
       objects.add(state);
     } else {
       idle.remove(state);
+      warm.remove(state);
     }
     return state;
   }
@@ -178,6 +194,36 @@ public final class KeyStateStore {
     if (state.crowdedMs() < evictBeforeMs) {
       state.evictBefore(Time.floor(evictBeforeMs));
     }
+    if (isSmall(state)
+        && Math.max(state.eventCount(), state.ownTerms()) >= LEAST_WARM
+        && state.parked == null
+        && !spilled.isTaken(state.key)) {
+      // Unpacking it, and weighing it anew under each rule, would cost more than all else.
+      warm.put(state, ticks);
+      cool(MOST_WARM_KEYS, Long.MIN_VALUE);
+    } else {
+      putAway(state);
+    }
+  }
+
+  /** Call it about once a second. */
+  public void tick() {
+    cool(MOST_WARM_KEYS, ++ticks - WARM_TICKS);
+  }
+
+  /** Packs the warm keys beyond so many, and those that were last used before a tick. */
+  private void cool(int most, long beforeTick) {
+    while (!warm.isEmpty()) {
+      Map.Entry<KeyState, Long> oldest = warm.entrySet().iterator().next();
+      if (warm.size() <= most && oldest.getValue() >= beforeTick) {
+        return;
+      }
+      warm.remove(oldest.getKey());
+      putAway(oldest.getKey());
+    }
+  }
+
+  private void putAway(KeyState state) {
     boolean isSmall = isSmall(state);
     // A paged key is too large to pack, and is not as it was when it was spilled.
     boolean packs = isSmall || spilled.isTaken(state.key) && !state.isPaged();
@@ -194,9 +240,13 @@ public final class KeyStateStore {
 
   /** Drops what has expired of a key that is not open. */
   public void expire(Lane lane, String key, long beforeMs, long evictBeforeMs) {
+    boolean wasPacked = objects.get(key) == null;
     KeyState state = open(key);
     state.expireBefore(lane, sites.roster(), beforeMs);
     close(state, evictBeforeMs);
+    if (wasPacked && warm.remove(state) != null) {
+      putAway(state);
+    }
   }
 
   /**
@@ -215,6 +265,11 @@ public final class KeyStateStore {
    */
   public long spill(Spill wanted, Predicate<KeyState> stays) {
     long freed = 0;
+    if (wanted.bytes() > 0 && !warm.isEmpty()) {
+      long before = heldBytes();
+      cool(0, Long.MIN_VALUE);
+      freed = before - heldBytes();
+    }
     for (int part = 0; part < wanted.parts() && freed < wanted.bytes(); part++) {
       freed += nextSpilledPart == 0 ? spillObjects(wanted, stays, wanted.bytes() - freed) : 0;
       freed += spillPart(nextSpilledPart, wanted.beforeBeat(), wanted.bytes() - freed);

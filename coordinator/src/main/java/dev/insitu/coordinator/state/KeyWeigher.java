@@ -172,13 +172,8 @@ public final class KeyWeigher {
 
   /** The key's distance under the rule, if that counts all events of the span. */
   private static @Nullable Distance kept(KeyState key, LaneRule rule, Span span) {
-    for (int i = 0; i < key.distances.size(); i++) {
-      Distance kept = key.distances.get(i);
-      if (kept.rule == rule.id() && kept.fromMs <= span.firstMs()) {
-        return kept;
-      }
-    }
-    return null;
+    Distance kept = key.distance(rule.id());
+    return kept != null && kept.fromMs <= span.firstMs() ? kept : null;
   }
 
   /** Null if the events are too many. */
@@ -197,9 +192,7 @@ public final class KeyWeigher {
     if ((pushed.size() > FEW_EVENTS || distance.hasHeadroom())
         && !key.isPaged()
         && PushedEvent.indexOf(newer, span.lastMs() + 1) == newer.size()) {
-      key.distances.removeIf(earlier -> earlier.rule == rule.id());
-      key.distances.add(distance);
-      key.onChange.run();
+      key.keep(rule.id(), distance);
     }
     return distance;
   }

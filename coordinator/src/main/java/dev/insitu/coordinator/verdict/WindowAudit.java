@@ -88,7 +88,10 @@ final class WindowAudit {
       return key.state.parked == null ? List.of() : List.of(key.state.parked.ends());
     }
     List<@Nullable Span> all =
-        new ArrayList<>(Arrays.asList(key.isFreshUnder(rule) ? key.fresh : null, key.recheck));
+        new ArrayList<>(
+            Arrays.asList(
+                key.isFreshUnder(rule) ? key.fresh : null,
+                key.rechecksUnder(rule) ? key.recheck : null));
     for (Obligation owed : key.obligations) {
       if (owed.rule == rule.id() || owed == key.ofAllRules) {
         all.addAll(Arrays.asList(owed.ends, owed.pending, owed.suspended));
