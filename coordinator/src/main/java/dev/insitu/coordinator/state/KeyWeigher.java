@@ -11,6 +11,7 @@ import dev.insitu.rules.WorkBudget;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +53,15 @@ public final class KeyWeigher {
     double claimed = claimedPart(key, rule, span);
     if (fallsShort(rule.partOfEvents(key.eventCount()) + claimed + most)) {
       return true;
+    }
+    if (rule.isCertain()
+        && rule.countsSites()
+        && key.hasEvents()
+        && !hasMoreThan(MOST_EVENTS, key, span)
+        && !key.isPaged()) {
+      double present = partOfPresentSites(key, rule, span);
+      key.notable |= present + mostAllowed >= WHOLE;
+      return present + allowed < WHOLE;
     }
     double unseen = claimed + allowed;
     double known = key.hasEvents() ? 1 : 0;
@@ -229,7 +239,26 @@ public final class KeyWeigher {
     return part;
   }
 
-  /** The same with the pushed events. */
+  /** Where sites are counted, one with events and a claim gives no more than with either. */
+  private static double partOfPresentSites(KeyState key, LaneRule rule, Span span) {
+    BitSet seats = new BitSet();
+    List<PushedEvent> newer = key.eventsFrom(span.firstMs());
+    for (PushedEvent pushed : PushedEvent.between(newer, span.firstMs(), span.lastMs())) {
+      if (pushed.columns().covers(rule.columns())) {
+        seats.set(pushed.site().seat());
+      }
+    }
+    double part = 0;
+    for (KeyState.Party party : key.parties) {
+      part +=
+          seats.get(party.site.seat()) || party.isMissing(span.firstMs())
+              ? rule.partOfSites(1)
+              : rule.partOfHit(party.terms.highest(rule.id(), span.firstMs(), span.lastMs()));
+    }
+    return part;
+  }
+
+  /** The most that the claims and the pushed events in a span give toward a hit, or at least 1. */
   static double partOfHit(KeyState key, LaneRule rule, Span span) {
     double part = claimedPart(key, rule, span);
     if (!key.hasEvents() || part >= 1) {
