@@ -7,7 +7,7 @@
 A window under `SETTLE` was due at 55.5 s. One site was cut off at 54.9 s, and another was 2.7 s behind. Such a window waits among the `DueWindows` until the watermark has reached its beat, and the slow site held that back. So at 57.9 s it was not yet listed.
 
 While a site is unheard no such window gets a verdict, so it needs no watermark. It now falls due by the clock, a second late, unless its rule lags. That opens no key that would have stayed closed.
-`SlowSiteTest` has the small case. One alert of that seed still names two healthy sites, which is another known issue.
+`SlowSiteTest` has the small case. That seed still has late alerts, as it had before. One of its alerts had also named two healthy sites. The run now takes another course, so we did not trace that.
 
 ## 1023000551710061: a rule said `live` while an alert waited for 115 s
 

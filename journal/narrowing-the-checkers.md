@@ -10,7 +10,9 @@ A reviewer (a model) [listed](checks-of-the-first-fixes-of-0.9.0.md) five tests 
 | `ActionCheck` | `list_unavailable` on the log's own word that sites hold lost changes | Such a site also holds a version that the checker's replay never made. | An alert does not act while its list takes no edits. 0.8.0 did the same, but its ordeal never lost a list. |
 | `ActionCheck` | the outcome of a deleted rule | As before, it is demanded in just that case, and refused in any other. | See below. |
 | `TableMemoryTest` | a stand-in for the heap | A second case asks the real heap, and `LiveHeapTest` covers `hasRoomFor`. | |
-| `CountedHeapTest` | no case for receipts | The case is back, with its old bounds. | |
+| `CountedHeapTest` | no case for receipts | The case is back, with its old bounds. It failed, since a member whose pages lie on the heap did not count the receipts' slots. It now does. | |
+
+With these checkers, 16 seeds from 5000000000000 on gave no wrong answer, and two of them were late. Twelve seeds whose rules act gave none either. We did not count how many of those had an entry expire during an upload.
 
 ## The result `withdrawn`
 

@@ -18,7 +18,8 @@ Only the last was built.
 It drops the rest if the coordinators have confirmed its streams within 2 s. Otherwise it saves the object in a hidden column, as it does for [Kafka](new-column-at-a-cut-off-site.md). Cells have no JSON types, so that column has another name, and needs level 17.
 A site below that level refuses `@extra`, and the sender goes on without it.
 
-**Cost.** Files without unknown columns pay nothing.
+**Cost.** Files without unknown columns pay nothing that we could measure: 300,000 rows took 5.0 to 5.9 s before, and 5.4 s after. With six unknown columns beside four known ones, they took 5.0 to 5.7 s before, and 6.7 to 7.8 s after.
+Those are three runs of each `send` in turn, its start included, on three cores that it shared with a cluster of one site. `--rename cell=` spares a column that cost.
 The first such batch at a member waits for the coordinators' answer, which takes about two round trips, and 500 ms once in each cut. A member renews that answer half a second ahead, so steady senders never wait.
 
 **What is left.** A kept cell that does not fit its column reads as the `DEFAULT`, where a site that knew the column would have refused the row.

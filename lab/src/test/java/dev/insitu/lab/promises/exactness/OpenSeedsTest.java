@@ -61,7 +61,7 @@ class OpenSeedsTest {
 
   /**
    * It is mended. A slow site kept a window from falling due while another was cut off. One of its
-   * alerts still names two healthy sites.
+   * alerts once named two healthy sites, too.
    */
   @Test
   void thePendingListLeavesOutNoWindow() {
