@@ -42,6 +42,9 @@ public final class ClaimRebalancer {
 
   private static final int WATCHED_CLAIMANTS = 3;
 
+  /** A push serves all of a lane's rules and a pull only one, so under fewer, pulls cost less. */
+  private static final int WATCHED_RULES = 3;
+
   /**
    * Its sites are asked at once if one or two more claims would leave it in doubt. Among many that
    * is so at half of this, since their pushes take room too.
@@ -107,7 +110,8 @@ public final class ClaimRebalancer {
     if (claim.rule() != Statement.ALL_RULES || state.parties().size() < WATCHED_CLAIMANTS) {
       return;
     }
-    boolean mayWatch = hasAllowances(site, context);
+    boolean mayWatch =
+        context.lane().members().size() >= WATCHED_RULES && hasAllowances(site, context);
     if (!mayWatch && (claim.level() > Lane.STANDARD_CLAIM || state.parties().size() < CROWD)) {
       return;
     }
