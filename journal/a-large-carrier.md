@@ -111,3 +111,6 @@ The two runs took about 110 core-hours.
 
 ## The fifth run: questions
 [A crowd's keys](keys-of-a-crowd.md) are cheaper, and so are claims, alerts and the sites' work. One machine can't play the sites of 300 million phones under many rules. Do 24 rules now hold at 350,000 events a second, through the surge and a location's loss? What gives way first under 200?
+
+## The sixth run: questions
+The governor has replaced the detectors that refused batches, and busy keys stay unpacked. Are the alerts right under 24 rules, through a surge and a location's loss? What gives way under 200 now? And what do three rules cost, there and at the brief's size?

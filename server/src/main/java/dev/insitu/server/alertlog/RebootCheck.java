@@ -48,6 +48,9 @@ final class RebootCheck {
   private long sentMs = Time.MIN_TIME;
   private int turn;
 
+  /** The first notes may show no more than the disks did at the start, so the next can't wait. */
+  private long firstIndex = Long.MAX_VALUE;
+
   RebootCheck(AlertLogStateMachine state, AlertProposer proposer, Network network) {
     this.state = state;
     this.proposer = proposer;
@@ -84,10 +87,17 @@ final class RebootCheck {
   }
 
   private void tell(List<String> members, Set<String> reached, long monotonicMs) {
+    if (told.isEmpty()) {
+      firstIndex = state.appliedIndex();
+    }
+    boolean isFirstNews = state.appliedIndex() > firstIndex;
+    if (isFirstNews) {
+      firstIndex = Long.MAX_VALUE;
+    }
     if (told.size() < members.size()) {
       reached.stream().filter(told::add).forEach(this::tell);
     }
-    if (monotonicMs - sentMs >= TELL_EVERY_MS) {
+    if (isFirstNews || monotonicMs - sentMs >= TELL_EVERY_MS) {
       sentMs = monotonicMs;
       for (int left = members.size(); left > 0; left -= MOST_STEPS) {
         turn = (turn + 1) % members.size();
