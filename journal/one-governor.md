@@ -44,6 +44,7 @@ On real processes, one run each:
 | --- | --- | --- |
 | one costly old rule | 395 of 480 batches refused, the other rule's alerts took 12 s | none refused, and none of 120 alerts late |
 | two slow sites of three | a quarter of the third's batches refused | none of 164 |
+| 120,000 matches at once from three sites, with 12 nodes on seven cores | 22 of 183 other alerts late, the slowest in 3.6 s | 16 of 122, in 4.6 s, and 3 of 56 after a restart |
 
 `RuleHoldsTest` has a queue under 4, 24 and 200 rules at up to ten times its capacity, and `SiteLoadsTest` the floods.
 Four tests changed. One case of `ListedBacklogWithAStandbyTest` is no longer expected to fail. `OverloadDetectorTest` had many light sites cut to one push a second, and `SiteLoadsTest` now asserts that they are never cut. `FloodedSiteTest` had first claims count as load. `SharedWorkersTest` only calls the new class.

@@ -52,6 +52,7 @@ class OverloadTest {
   private final Map<String, Long> savedMs = new HashMap<>();
   private final Set<String> refused = new TreeSet<>();
   private final Set<String> lagged = new TreeSet<>();
+  private final Set<String> stoodStill = new TreeSet<>();
   private int phones;
 
   @BeforeEach
@@ -74,6 +75,7 @@ class OverloadTest {
     long fromMs = overload(site -> Map.of("a", 2, "b", 2, "c", 2, "d", 1));
 
     assertThat(lagged).hasSizeGreaterThan(1).doesNotContain("r_cheap");
+    assertThat(stoodStill).hasSizeGreaterThan(1).doesNotContain("r_cheap");
     assertCheapRuleWasOnTime(fromMs);
     assertAllComesBack();
   }
@@ -165,6 +167,7 @@ class OverloadTest {
         }
       }
       stage.pass(TICK_MS);
+      stoodStill.addAll(stage.world.sites.get("s0").get(0).site().rules().lagging());
       CoordinatorMachine active = stage.active();
       active.coordinator().ruleStatuses(active.nowMs()).orElseThrow().stream()
           .filter(status -> status.state() != RuleStatus.State.LIVE)
