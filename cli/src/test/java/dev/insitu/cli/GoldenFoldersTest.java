@@ -68,7 +68,7 @@ class GoldenFoldersTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"15-2", "16-2"})
+  @ValueSource(strings = {"15-2", "16-2", "17-2"})
   void lateStreamsFinerSumsActionsAndTablesGoOnWhereTheyWere(String format) throws Exception {
     try (GoldenCluster cluster = new GoldenCluster(format, folder)) {
       cluster.startAll();
