@@ -102,7 +102,7 @@ With 24 rules (seed 97, no surge, no kill), 132 sites were refusing batches with
 
 The two runs took about 110 core-hours.
 
-## What stands in the way
+## What stood in the way after the fourth run
 | | the measurement | what might mend it |
 | --- | --- | --- |
 | With allowances, each pull goes to all sites. | Headers are two thirds of the lines' bytes under three rules. With 24, pulls and limits come first in the collapse, and a flood of pushes follows. | Call centres are near many rules at once. Let such a key be watched at the sites, so that it is asked for once and not in each beat. |
@@ -112,5 +112,50 @@ The two runs took about 110 core-hours.
 ## The fifth run: questions
 [A crowd's keys](keys-of-a-crowd.md) are cheaper, and so are claims, alerts and the sites' work. One machine can't play the sites of 300 million phones under many rules. Do 24 rules now hold at 350,000 events a second, through the surge and a location's loss? What gives way first under 200?
 
+## The fifth run (21a55b09f, with counters)
+The sites had 50 machines, all places were 80 ms apart, and ten sites were slow from second 30. We did not check the alerts.
+
+Under 24 rules, 350,000 events a second took 5.3 to 6 active cores, and no batch was refused. The surge overloaded the coordinators and the sites' machines alike, and all sites then refused batches.
+200 rules took 10 cores at first and 16 after a minute, when the old detector refused batches at 948 sites. They make about 1,800 true alerts a second on this traffic. The two runs took 76 core-hours.
+
 ## The sixth run: questions
 The governor has replaced the detectors that refused batches, and busy keys stay unpacked. Are the alerts right under 24 rules, through a surge and a location's loss? What gives way under 200 now? And what do three rules cost, there and at the brief's size?
+
+## The sixth run
+It was three runs of 87ab67ef5 on the fifth's machines, whose hosts took 10 to 16% of their time, and up to half on the worst. We had not picked the better ones. [The commands and results are in the manual](../docs/field-test.md#at-a-large-carriers-size).
+**None of the targets is met.** What has changed is that sites go on saving, and that 24 rules no longer collapse at the steady rate.
+
+Where the time went at 350,000 events a second, in seconds 30 to 60. Each figure is the upper edge of its bucket.
+
+| phase: half, 90%, 99%, in ms | the limit | 3 rules (to second 100) | 24 rules | 200 rules |
+| --- | --- | --- | --- | --- |
+| the event waits for its beat | 250, half a beat | | | |
+| a site's report arrives | 40, one way | 75, 175, 500 | 100, 200, 800 | 150, 350, 2,000 |
+| the last site's, which is mostly one that we slowed | 40 | 1,250, 2,000, 2,000 | 1,500, 2,000, 5,000 | 2,000, 2,000, 5,000 |
+| a pull | 80, a round trip | 125, 175, 400 | 100, 150, 350 | 100, 175, 500 |
+| the log commits | 80 | 100, 125, 200 | 125, 150, 250 | 150, 250, 350 |
+| **from the acknowledgement to a reader: typical, and slowest 1%** | **450** | **834**, 1,748 | **1,117**, 2,956 | **1,721**, 4,936 |
+| the sites' machines: computing, kernel, taken by the host, idle | | 30, 9, 16, 41% | 35, 10, 13, 38% | 45, 11, 13, 28% |
+| active cores: running, and waiting for one | | 2.2, 0.4 | 7.5, 4.1 | 16.4, 18.1 |
+| of those, the shards | | 0.5 | 2.6 | 9.8 |
+
+Under three and 24 rules the coordinators mostly wait for the last sites: the slowed ones, and those on starved machines. Under 200 they compute.
+
+**24 rules.** At second 92 the standby took over with no planned fault, which we have not traced. Eight seconds into the surge the next standby fell behind, and stayed so. It took over when the location died, and gave way 9 s later to a team that had no copy.
+During that cold load 23 rules came to lag, the main one among them, and no checked alert came in the last 30 s. Keys waited 5 to 23 s for their turn, and the shards took 6.6 cores. We stopped a minute after the surge, with 1,860 checked alerts still owed, so we don't know when it would have ended.
+Holding rules does not shorten a load, and the governor waits only 20 s for one.
+
+**200 rules.** About twenty rules lagged, most of them counts of distinct sites, which make most of the alerts. Holding them did not relieve the shards, which rose from 9.8 to 11.8 cores.
+Their profile is flat: evaluation 42% (ruling out 16, deciding 15, looking for a held hit 8), statements 32%, and waking keys as the watermark moves 16%, of which 8 points are `RequestRound.isUnderWay`. The active location changed three times around second 92, again with no planned fault.
+The checker also said that the logs differ in length, by up to three of 64,511 records. Alerts were still being written when the nodes were stopped.
+
+**Three rules.** We fetched only the start of the report, so we lack the checker's counts. The first four steps have no late alert.
+
+## What stands in the way
+| | the measurement | what might mend it |
+| --- | --- | --- |
+| Under 24 rules a surge is 2 million claims a second, since a count of sites lets no site keep silent. | 0.7 claims an event. The standby fell behind within 8 s, and the members had 655 threads waiting for a core. | Less work for a claim at both ends, or better machines. A first claim for each key and site is the floor for such a rule. |
+| A cold load under many rules does not end soon, and the governor then holds rules that are not its cause. | The 24 rules above. | Don't count a load's own work as a delay. |
+| Under 200 rules, each call centre is near many rules at once. | 10 to 12 cores in the shards, with no part over a sixth. | One evaluation for all rules that differ only in a bound. |
+| With allowances, each urgent pull goes to all sites. | About 3.3 such rounds a second under three rules, so one exchange with each site in each beat. Headers alone are 987 of the 1,750 bytes, and the target is 1,000 in all. | Asking lazily and ahead of time gains nothing, by our count. A longer beat would, but delays alerts. |
+| The standing claims of 300 million phones, and call centres' windows beyond four minutes, were never loaded. | | A longer run. |

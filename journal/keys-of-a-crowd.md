@@ -38,11 +38,31 @@ A slow site made both dearer. A try without it found the key's windows held, as 
 | **A try without slow sites pulls nothing for the pending list.** It is skipped if a slow site is in every window, and the key then sleeps until that site has reported. | `SlowSites` | It ends the pulls of the second column. Tries are now 4% of the shards' time in the simulator, and were 30% on the rig. |
 | **A beat wakes only the rules that owe something.** | `Obligations` | It was 15% under 200 rules. |
 | **One unheard site no longer misleads the choice of filters.** It made the lane look as if not every key were claimed. Fourteen rules then moved to the filter that counts sites, under which any phone with three claims is in doubt. | `FilterPlanner` | Those rules had made 110 of 160 rounds of pulls a second, for two million phones. |
+| **A busy key stays unpacked** between its turns, and **a pulled event is checked again only under the rules that pulled it.** | `KeyStateStore`, `LaneEntry` | Packing and unpacking were 12% of the shards' time at 1,000 sites under 200 rules, and are now under 3% each. |
+| **A count of sites weighs each site once,** however many events it has sent. | `KeyWeigher` | Not measured by itself. |
 
 The simulator's figures are for 100 sites and 2 million phones, or for 200 sites and 30 million with a tenth of the callees' bounds. Old and new gave the same alerts on the first, and were not compared on the second.
 
 One assumption changed. A site that is cut off and has sent an event of a key is taken to hold a few more, up to an eighth of a hit, so that a fraud which goes on there is listed as pending. For a key of over 32 sites that is now four over their number.
 Five cut sites would else have had every watched key pulled in full.
+
+Watching has a price. Under the three example rules, with 200 sites and 20 million phones in the simulator, it raised the records from 121–132 to 150–162 bytes per 1,000 events, for the same alerts. The pushes cost more than the pulls that they spared.
+So only a lane of three rules or more watches, and no lane of the examples has so many. We did not try other thresholds.
+
+## Old against new
+7200df77e and the new build ran in turn on 32 idle cores, three times each, under 24 rules of a seed that we had not tuned to. The rig had 1,000 sites, 200 million phones and five cores for the coordinators. Every tenth site was 2 s slow, and a run took 70 s.
+
+| | old | new |
+| --- | --- | --- |
+| active cores | 4.29, 4.16, 4.14 | 3.02, 2.75, 2.81 |
+| late, of 280 planted matches | 164, 12, 47 | 0, 0, 0 |
+| their median, in ms | 2,257, 1,131, 1,280 | 934, 898, 901 |
+| the slowest | 7,375, 2,475, 5,719 | 1,350, 1,321, 1,376 |
+| refused batches | 246,755, 53,048, 78,665 | 0, 0, 0 |
+| healthy sites that were named | 743, 0, 221 | 0, 0, 0 |
+| bytes per 1,000 events | 8,003, 9,053, 9,296 | 8,439, 8,397, 8,384 |
+
+The new build also had most of [the governor](one-governor.md), and the savings on alerts, claims and sites. [Many machines](a-large-carrier.md#the-sixth-run) have since found where it ends.
 
 ## What we did not build
 
@@ -54,4 +74,4 @@ Five cut sites would else have had every watched key pulled in full.
 | Sending hashes in place of first claims | Under a count of sites, no site may keep silent. Buckets that are seldom full take 19 bits where a key takes 26, and would have to be repeated for each window. |
 
 ## Tests
-`LargeKeyScreenTest` holds the screen against each site's ceiling and each event. `FilterSoundnessTest` holds the moments against the possible worlds. An ordeal with small pieces screens keys of a few events. `CrowdKeyTest` plays a popular number at 64 sites.
+`LargeKeyScreenTest` holds the screen against each site's ceiling and each event. `FilterSoundnessTest` holds the moments against the possible worlds. An ordeal with small pieces screens keys of a few events. `CrowdKeyTest` plays a popular number at 64 sites. We have not run it on the old code, and the choice of filters with an unheard site has no test.

@@ -25,3 +25,18 @@ With these checkers, 16 seeds from 5000000000000 on gave no wrong answer, and tw
 | **`removed`** | Chosen. It is not quite the same, since a person has removed the rule and not the entry. But it asks the same of a program: a person has decided, nothing was added, and no alarm rings. |
 
 Only the word has changed. The stored outcome is the same, so old records open, and `reason` tells the two apart.
+
+## The second reading
+A model that had written none of these changes read the 51 tests and checkers that changed between 7200df77e and 2be0f1aea. It found eight places weaker.
+
+| where | what had been lost | now |
+| --- | --- | --- |
+| `ClusterConnectorsTest` | the only check of a restore's warnings | `LostConnectorsTest` has it |
+| `NewColumnDuringACutTest` | that no row is saved twice | restored |
+| `Mediation` | A refusal was excused even after the site had shown that it knew of the raise. | The excuse ends there. |
+| `OpenSeedsTest` | One seed might name healthy sites. | It may break no promise but the deadline. |
+| `SiteLoadsTest`, `FloodedSiteTest` | a burst from all sites, and the check after 20 beats | restored |
+| `LagStatusCheck` | An event that its site has lost completes no match. | The reader held that right. It has no unit test. |
+| `OldIdsTest` | the case below level 17, where the bug remains | Left out, since raising the level is the fix. |
+
+No test shows that a flood of keys which are only claimed spares other rules. It does not, and that is a known issue.

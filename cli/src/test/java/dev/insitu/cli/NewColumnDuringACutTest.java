@@ -38,6 +38,7 @@ class NewColumnDuringACutTest {
       JsonNode early = cluster.node("s0a").get("/v1/streams/pay/events?limit=1").get("events");
       assertThat(early.toString()).as("a site in touch keeps no extra cell").doesNotContain("mall");
       JsonNode saved = cluster.node("s0a").get("/v1/streams/pay/events?from=1").get("events");
+      assertThat(saved).hasSize(2);
       assertThat(saved.findValuesAsText("shop")).containsExactly("kiosk", "kiosk");
       assertThat(saved.toString()).doesNotContain("pin");
 

@@ -115,6 +115,9 @@ class FloodedSiteTest {
     passBeats(2);
     harness.tell(new Message.Backpressure(250));
     assertThat(harness.site.estimate(batch, 800).load().pushes()).isZero();
+
+    passBeats(20);
+    assertThat(harness.site.estimate(batch, 800).load().pushes()).isZero();
   }
 
   private void passBeats(int beats) {

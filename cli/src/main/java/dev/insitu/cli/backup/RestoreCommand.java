@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Consumer;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -99,21 +100,25 @@ public final class RestoreCommand implements Callable<Integer> {
 
   private void noteLostConnectors(Nodes coordinators, BackupHead head)
       throws IOException, InterruptedException {
-    List<String> lost = new ArrayList<>(head.getConnectorsList());
+    warnOfConnectors(head.getConnectorsList(), connectorsOf(coordinators), output::note);
+  }
+
+  static void warnOfConnectors(List<String> backedUp, JsonNode running, Consumer<String> warn) {
+    List<String> lost = new ArrayList<>(backedUp);
     List<String> fromFiles = new ArrayList<>();
-    for (JsonNode connector : connectorsOf(coordinators)) {
+    for (JsonNode connector : running) {
       lost.remove(connector.get("name").asText());
       if (connector.get("from_file").asBoolean()) {
         fromFiles.add(connector.get("name").asText());
       }
     }
     if (!fromFiles.isEmpty()) {
-      output.note(
+      warn.accept(
           "warning: these connectors run with the settings in the nodes' files; if you had put or deleted any of them, do so again: "
               + String.join(", ", fromFiles));
     }
     if (!lost.isEmpty()) {
-      output.note(
+      warn.accept(
           "warning: a backup holds no connector's settings, and the cluster lacks these; put them again: "
               + String.join(", ", lost));
     }

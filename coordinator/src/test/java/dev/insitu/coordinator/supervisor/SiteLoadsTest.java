@@ -40,6 +40,14 @@ class SiteLoadsTest {
   }
 
   @Test
+  void norDoesSuchABurstFromAllSites() {
+    for (int round = 0; round < 10; round++) {
+      delay.note(450);
+      assertThat(round(site -> 1_000, 0)).isEmpty();
+    }
+  }
+
+  @Test
   void manyLightSitesAreNeverSlowedForADelay() {
     for (int round = 0; round < 100; round++) {
       assertThat(round(site -> site == 0 ? 1_000 : 200, 900)).isEmpty();

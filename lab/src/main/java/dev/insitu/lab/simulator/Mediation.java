@@ -60,6 +60,10 @@ final class Mediation {
   private final LongSupplier clock;
   private final long oldestMs;
   private final Map<Source, List<Row>> made = new HashMap<>();
+
+  /** By the time of a raise, when a receipt first showed that the site had heard of it. */
+  private final Map<Source, Map<Long, Long>> shownMs = new HashMap<>();
+
   private final BitSet acknowledged = new BitSet();
   private int ids;
 
@@ -224,6 +228,8 @@ final class Mediation {
           Schema.named(source.stream, member.catalog().streams())
               .map(Schema::lateness)
               .orElse(Lateness.USUAL);
+      Map<Long, Long> shown = shownMs.computeIfAbsent(source, unused -> new HashMap<>());
+      lateness.eras().forEach(era -> shown.putIfAbsent(era.fromMs(), clock.getAsLong()));
       return receipt.skipped().rejected().rows().stream()
           .filter(row -> !row.isConflict())
           .filter(row -> isTooOld(rows.get((int) row.line() - 1), lateness, receipt.savedAtMs()))
@@ -256,7 +262,9 @@ final class Mediation {
         return Time.MIN_TIME;
       }
       long raisedMs = eras.get(1).fromMs();
-      long heardMs = Math.min(atMs, history.lateness().heardByMs(source.site, raisedMs));
+      long knownMs = shownMs.getOrDefault(source, Map.of()).getOrDefault(raisedMs, atMs);
+      long heardMs =
+          Math.min(Math.min(atMs, knownMs), history.lateness().heardByMs(source.site, raisedMs));
       return heardMs - Lateness.USUAL_MS > raisedMs ? heardMs - Lateness.USUAL_MS : Time.MIN_TIME;
     }
 

@@ -65,8 +65,7 @@ class OpenSeedsTest {
    */
   @Test
   void thePendingListLeavesOutNoWindow() {
-    assertThat(violationsBesideLateness(10_113_000_551_700_111L, true))
-        .allMatch(it -> it.kind() == Kind.UNHEARD);
+    assertThat(violationsBesideLateness(10_113_000_551_700_111L, true)).isEmpty();
   }
 
   /** The checker had counted an alert's wait from an event that its site had lost since. */
