@@ -1,7 +1,7 @@
 # A site that is left out at a promotion
 
 ## The problem
-With [1,000 sites in a surge](a-large-carrier.md#what-stands-in-the-way), sites answered scans for over a minute after a promotion, and no new standby got a shard.
+With [1,000 sites in a surge](a-large-carrier.md#what-stood-in-the-way-then), sites answered scans for over a minute after a promotion, and no new standby got a shard.
 A run of e09a2ea1f at the full size showed the same. Two slow sites were late at a promotion, and stayed unheard for 108 s. When they returned, all 64 shards loaded for 35 s, and alerts came 19 s after their beat. The next standby dropped the third of its keys that it had copied.
 
 ## The cause
