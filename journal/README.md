@@ -536,6 +536,7 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A rollback in place that no other node had seen went unnoticed](rollback-in-place.md)
 - [A reboot of the coordinators reported a loss](reboots-and-witnesses.md)
 - [A start from snapshots passed for a reboot](first-notes-showed-nothing.md)
+- [An old rule lost its own pace](an-old-rule-lost-its-pace.md)
 - [One flipped bit in an archive lost matches, or took a site down](rotten-archive.md)
 - [A `FROM NOW` rule that was put again on emptied coordinators counted anew](rule-put-again-after-a-loss-counts-anew.md)
 - [A long rule that named a removed site could not be changed](rule-that-names-a-removed-site.md)

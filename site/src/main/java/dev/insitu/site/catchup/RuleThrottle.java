@@ -81,6 +81,9 @@ public final class RuleThrottle {
 
     /** When it last had more to say than its share. */
     private long spentOutMs = Time.MIN_TIME;
+
+    /** Whether it has the first pace to itself, unless a coordinator has lately paused it. */
+    public boolean established;
   }
 
   private final AdmissionControl admission;
@@ -139,6 +142,9 @@ public final class RuleThrottle {
         // Those above an equal share give way, and so make room for one that has just begun.
         own = Math.min(own, Math.max(most / rivals, own * most / wanted));
         account.pace = own;
+      }
+      if (account.established && nowMs - account.cutMs > REMEMBERED_MS) {
+        own = Math.max(own, admission.firstRulePace());
       }
       account.tokens = Math.min(account.tokens + own * seconds, 2 * GATHER_SECONDS * own);
       account.gathered |= account.tokens >= GATHER_SECONDS * own;

@@ -127,6 +127,8 @@ public final class RuleFilter {
     this.changedBeat = site.closedBeat();
     this.enforced = state.isOpen();
     this.doubtsCeilings = enforced && mayHaveFalseCeilings();
+    // An old rule is opened anew when its filter changes, and after a loss.
+    account.established = !state.rule.mayLag(Math.min(state.openedMs(), site.closedMs()));
     if (state.watermark().lags()) {
       backlog =
           new RuleBacklog(
