@@ -159,3 +159,18 @@ The checker also said that the logs differ in length, by up to three of 64,511 r
 | Under 200 rules, each call centre is near many rules at once. | 10 to 12 cores in the shards, with no part over a sixth. | One evaluation for all rules that differ only in a bound. |
 | With allowances, each urgent pull goes to all sites. | About 3.3 such rounds a second under three rules, so one exchange with each site in each beat. Headers alone are 987 of the 1,750 bytes, and the target is 1,000 in all. | Asking lazily and ahead of time gains nothing, by our count. A longer beat would, but delays alerts. |
 | The standing claims of 300 million phones, and call centres' windows beyond four minutes, were never loaded. | | A longer run. |
+
+## The brief's size on the same machines
+One run of 87ab67ef5 had 400 sites of one member and 2 million events a second, with no fault and no site cut off. The earlier run of the manual had three members a site, and other distances.
+
+    ./insitu field run $HERE --start … --seed 106 --storm mixed --storm-at 20 --hot-at 640 --seconds 640 --frauds 300
+
+| seconds | bytes per 1,000 events: now, before, the target | alerts p50 / max | active cores |
+| --- | --- | --- | --- |
+| 220 to 540, the steady storm | 255, 263, 220 | 712 / 1,338 ms | 2.8 |
+| 620 to 640, its peak | 433, 455, 400 | 822 / 1,773 ms, against 915 / 2,031 | 5.1 |
+
+One key in eight was checked. None of 2,453 timed alerts was late, and none was false, repeated or missed. No batch was refused, and the governor held no rule. Alerts named a site with no planned fault 199 times, and statuses 60 times. Calm traffic was not measured again.
+[The codecs are at their floor](the-floor-of-the-bytes.md), so the targets need fewer claims and pushes.
+
+The four runs took 394 core-hours, of which about 75 were spent waiting after the last had ended.
