@@ -537,6 +537,8 @@ One file for each bug: how it showed, its cause, the fix, its test and its cost.
 - [A reboot of the coordinators reported a loss](reboots-and-witnesses.md)
 - [A start from snapshots passed for a reboot](first-notes-showed-nothing.md)
 - [An old rule lost its own pace](an-old-rule-lost-its-pace.md)
+- [One unheard site misled the choice of filters](one-unheard-site-misled-the-filters.md)
+- [Nearly all rules lag during a cold load](rules-held-during-a-cold-load.md)
 - [One flipped bit in an archive lost matches, or took a site down](rotten-archive.md)
 - [A `FROM NOW` rule that was put again on emptied coordinators counted anew](rule-put-again-after-a-loss-counts-anew.md)
 - [A long rule that named a removed site could not be changed](rule-that-names-a-removed-site.md)
